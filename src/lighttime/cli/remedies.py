@@ -13,7 +13,8 @@ from lighttime.plan.units import parse_duration
 if TYPE_CHECKING:
     from lighttime.analysis.finished_run import FinishedRun
     from lighttime.analysis.trial.outcome import Outcome
-    from lighttime.scenario.changes import Attempt, Change, RemedyReport
+    from lighttime.scenario.changes import Attempt, RemedyReport
+    from lighttime.tuner.remedies.replay import Candidates
 
 BudgetOption = Annotated[
     str,
@@ -33,27 +34,20 @@ def parse_budget(text: str) -> float:
 
 
 def replay_changes(
-    run: "FinishedRun", changes: "list[Change]", seconds: float, outcome: "Outcome | None" = None
+    run: "FinishedRun", candidates: "Candidates", seconds: float, outcome: "Outcome"
 ) -> "RemedyReport":
-    """`outcome` is that of `run`, if the caller has measured it."""
+    """`outcome` is that of `run`."""
     from lighttime.scenario.changes import RemedyReport
 
     if run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
-        return RemedyReport(None, None, [], changes)
+        return RemedyReport(None, None, [])
 
-    from lighttime.analysis.trial.recorded import measure_run
     from lighttime.tuner.remedies.replay import try_remedies
 
     typer.echo(
         f"Testing changes by replay, for at most {round(seconds, 1):g} s (--budget)...", err=True
     )
-    is_complete = run.summary.has_passed and not run.summary.is_stopped
-    report = try_remedies(
-        run.run_config,
-        changes,
-        seconds,
-        measure_baseline=(lambda: outcome or measure_run(run)) if is_complete else None,
-    )
+    report = try_remedies(run.run_config, candidates, seconds, measure_baseline=lambda: outcome)
     if report.error:
         typer.echo(f"warning: a replay failed with {report.error}", err=True)
     return report
@@ -62,8 +56,13 @@ def replay_changes(
 def _format_advice(run: "FinishedRun", best: "Attempt") -> dict[str, str]:
     """Return the settings or the scenario that `best` replayed, by path in the run directory."""
     from lighttime.analysis.explain.remedies import ADVICE_NAME, ADVICE_SCENARIO_NAME
+    from lighttime.analysis.text_table import escape_controls
     from lighttime.plan.settings_file import format_settings
-    from lighttime.scenario.changed_files import format_changed_scenario
+    from lighttime.scenario.changed_files import (
+        REQUEST_NAME,
+        format_changed_scenario,
+        list_request_lines,
+    )
     from lighttime.scenario.changes import change_settings
     from lighttime.tuner.remedies.replay import rebuild_scenario
 
@@ -74,6 +73,8 @@ def _format_advice(run: "FinishedRun", best: "Attempt") -> dict[str, str]:
         return {ADVICE_NAME: format_settings(settings, header=header)}
     scenario = rebuild_scenario(run.run_config)
     files = format_changed_scenario(scenario, settings, best.changes, header)
+    lines = list_request_lines(scenario, run.run_config.settings, best.changes)
+    files[REQUEST_NAME] = "".join(f"{escape_controls(line)}\n" for line in lines)
     return {f"{ADVICE_SCENARIO_NAME}/{name}": text for name, text in files.items()}
 
 

@@ -15,12 +15,13 @@ from lighttime.cli.trials import (
 )
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
-from lighttime.plan.units import parse_duration
+from lighttime.plan.units import format_count, parse_duration
 from lighttime.tuner.output.directory import PAGE_NAME, REPORT_NAME, SETTINGS_NAME
 from lighttime.tuner.output.text import format_report
 from lighttime.tuner.remedies.contingencies import LossKind
 from lighttime.tuner.result import TuningOptions
 from lighttime.tuner.search.targets import Target
+from lighttime.tuner.trials.log import TRIAL_LOG_NAME
 from lighttime.tuner.tuning import tune_scenario
 
 
@@ -85,8 +86,11 @@ def tune_command(
     with observe_trials() as observer:
         result = tune_scenario(scenario, output_directory, options, observer)
     typer.echo(format_report(scenario.plan, result, is_detailed=False))
+    replays = format_count(result.replay_count + result.reused_count, "replay")
+    if result.reused_count:
+        replays += f" ({result.reused_count:,} read from {TRIAL_LOG_NAME})"
     typer.echo(
         f"Wrote {output_directory / SETTINGS_NAME}, {REPORT_NAME} and {PAGE_NAME} "
-        f"after {result.replay_count:,} replays in {result.wall_time_s:.0f} s."
+        f"after {replays} in {result.wall_time_s:.0f} s."
     )
     raise typer.Exit(result.get_exit_status())

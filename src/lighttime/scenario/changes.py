@@ -82,10 +82,10 @@ class RemedyReport(msgspec.Struct, frozen=True):
     baseline: Attempt | None  # None if the time limit came first
     best: Attempt | None  # None if no attempt was better than `baseline`
     attempts: list[Attempt]  # best first
-    untried: list[Change]  # for which the budget did not suffice
     error: str = ""  # of a replay that failed
     is_saved: bool = False  # the run directory has the settings or the scenario of `best`
     best_settings: Attempt | None = None  # the best without a plan change, if `best` has one
+    is_finished: bool = False  # the budget sufficed for the search
     is_minimal: bool = False  # without any one part, either of the best attempts does worse
 
 

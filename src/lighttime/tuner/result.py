@@ -92,6 +92,7 @@ class TuningResult:
     notes: list[str] = field(default_factory=list)
     is_incomplete: bool = False  # the budget ended before a verdict, or a trial failed
     replay_count: int = 0  # excludes trials that were read from the log
+    reused_count: int = 0  # of the trials that were read from the log
     wall_time_s: float = 0
 
     def set_changes(self, changes: Sequence[MeasuredChange]) -> None:

@@ -140,7 +140,7 @@ def tune_scenario(
                     losses = SingleLosses(runner, options.tolerated_losses)
                     check_target_remedies(stated, losses, options, result)
                     check_target_result(stated, model, losses, options, result, deadline)
-            result.replay_count = runner.replay_count
+            result.replay_count, result.reused_count = runner.replay_count, runner.reused_count
         elif target_model:
             check_target_result(stated, model, None, options, result, deadline)
         if target_model and result.diagnosis:

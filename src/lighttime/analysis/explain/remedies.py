@@ -1,15 +1,16 @@
 """Describes what the replays of candidate changes recovered."""
 
 import shlex
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Final
 
 from lighttime.analysis.explain.impact import list_flow_losses
 from lighttime.analysis.explain.timers import find_timer_storms
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import join_names
-from lighttime.analysis.text_table import NO_VALUE, TextTable
+from lighttime.analysis.text_table import TextTable
 from lighttime.plan.units import describe_duration, describe_size, format_count
+from lighttime.scenario.changed_files import REQUEST_NAME
 from lighttime.scenario.changes import Attempt, Change, RemedyReport, expand_assignments
 
 ADVICE_NAME: Final = "advice.toml"
@@ -30,7 +31,7 @@ def is_improvable(run: FinishedRun) -> bool:
 
 def _describe_change(run: FinishedRun, change: Change) -> str:
     assignments = expand_assignments(run.run_config.settings, change.assignments)
-    return f"set {join_names(assignments)}" if assignments else change.description
+    return f"set {join_names(assignments, _MAX_LINE_COUNT)}" if assignments else change.description
 
 
 def _describe_changes(run: FinishedRun, attempt: Attempt) -> str:
@@ -60,7 +61,7 @@ def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> st
     missing_size = describe_size(baseline.undelivered_bytes)
     if recovered_size < 0:
         text = f"loses {describe_size(-recovered_size)} more"
-    elif not attempt.undelivered_count:
+    elif not attempt.undelivered_bytes:
         text = f"recovers all {missing_size}" if recovered_size else "still delivers everything"
     elif recovered_size and describe_size(recovered_size) == missing_size:
         text = f"recovers all but {describe_size(attempt.undelivered_bytes)} of {missing_size}"
@@ -84,47 +85,54 @@ def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> st
     return text
 
 
-def _describe_attempts(run: FinishedRun, report: RemedyReport) -> list[str]:
-    """Describe the best attempt, and the best single change of each group."""
-    if not (report.baseline and report.attempts):
-        return []
-    attempts: dict[tuple[str, ...], Attempt] = {}
-    singles = (attempt for attempt in report.attempts if len(attempt.changes) == 1)
-    for attempt in filter(None, [report.best, *singles]):
-        groups = tuple(change.group or change.description for change in attempt.changes)
-        attempts.setdefault(groups, attempt)
-    lines = [] if report.best else ["None of the replayed changes helps."]
-    for attempt in [*attempts.values()][:_MAX_LINE_COUNT] or report.attempts[:1]:
-        label = "Best" if attempt == report.best else "Tested"
-        effect = describe_effect(run, report.baseline, attempt)
-        lines.append(f"{label}: {_describe_changes(run, attempt)}. That {effect}.")
-        if attempt == report.best and (options := format_options(run, report)):
+def _describe_attempts(run: FinishedRun, report: RemedyReport, baseline: Attempt) -> Iterator[str]:
+    """Describe the best attempts, and the best single change of each other group."""
+
+    def describe_attempt(label: str, attempt: Attempt) -> str:
+        effect = describe_effect(run, baseline, attempt)
+        return f"{label}: {_describe_changes(run, attempt)}. That {effect}."
+
+    if not (best := report.best):
+        yield "None of the replayed changes helps."
+    else:
+        yield describe_attempt("Best", best)
+        if options := format_options(run, report):
             subject = "options for lighttime run"
-            if attempt.needs_scenario:
+            if best.needs_scenario:
                 subject = "scenario for lighttime run, with this run's seed, traffic and settings"
             elif options.startswith("--settings"):
                 subject += ", in place of this run's --settings and --set"
-            lines.append(f"Its {subject}: {options}")
-    return lines
+            yield f"Its {subject}: {options}"
+        if best.needs_scenario and report.is_saved:
+            path = run.directory / ADVICE_SCENARIO_NAME / REQUEST_NAME
+            yield f"The same as changes to your files: {path}"
+        if report.best_settings:
+            yield describe_attempt("Best without a change to the plan", report.best_settings)
+        if not report.is_minimal:
+            yield "The budget ended before the advice was reduced, so it may have needless parts."
+    stated = [item for item in (best, report.best_settings) if item]
+    singles: dict[str, Attempt] = {}
+    for attempt in report.attempts:
+        # Passes that help are stated only after their reduction.
+        if len(attempt.changes) == 1 and not (best and attempt.needs_scenario):
+            singles.setdefault(attempt.changes[0].group or attempt.changes[0].description, attempt)
+    others = [attempt for attempt in singles.values() if attempt not in stated]
+    yield from (describe_attempt("Tested", item) for item in others[: _MAX_LINE_COUNT - 1])
 
 
 def describe_remedies(
     run: FinishedRun, report: RemedyReport | None, suggestions: Iterable[str]
 ) -> list[str]:
-    """Describe the replayed changes, then the untried ones and the untested `suggestions`."""
-    report = report or RemedyReport(None, None, [], [])
-    untried: dict[str, str] = {}
-    for change in report.untried:
-        untried.setdefault(change.group or change.description, _describe_change(run, change))
-    lines = _describe_attempts(run, report)
-    lines += [f"Not tested: {text}." for text in [*untried.values()][:_MAX_LINE_COUNT]]
-    lines += [f"Not tested: {text[0].lower()}{text[1:]}" for text in dict.fromkeys(suggestions)]
-    if report.error:
+    """Describe the replayed changes, then the `suggestions` that no replay can test."""
+    lines = []
+    if report and report.baseline and report.attempts:
+        lines += _describe_attempts(run, report, report.baseline)
+    if report and report.error:
         lines.append(f"A replay failed: {report.error}")
-    elif untried:
-        lines.append(
-            f"A larger --budget replays {format_count(len(report.untried), 'more change')}."
-        )
+    elif report and not report.is_finished:
+        state = "all changes were" if lines else "any change was"
+        lines.append(f"The budget ended before {state} replayed; use a larger --budget.")
+    lines += [f"Not tested: {text[0].lower()}{text[1:]}" for text in dict.fromkeys(suggestions)]
     return lines
 
 
@@ -141,10 +149,7 @@ def tabulate_remedies(run: FinishedRun, report: RemedyReport) -> TextTable:
         )
         for attempt in attempts
     ]
-    untried = [
-        (_describe_change(run, change), "not tested", *[NO_VALUE] * 4) for change in report.untried
-    ]
     headers = ("change", "result", "undelivered", "late", "max latency", "wasted airtime")
     caption = "Each replay has this run's contacts, faults and seed, but no client's bundles."
     best_rows = [row for row, attempt in enumerate(attempts) if attempt == report.best]
-    return TextTable("Changes and their results", headers, [*rows, *untried], caption, best_rows)
+    return TextTable("Changes and their results", headers, rows, caption, best_rows)

@@ -11,8 +11,8 @@ from lighttime.analysis.report.page import render_page
 from lighttime.analysis.text_table import escape_controls
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import format_settings
-from lighttime.scenario.changed_files import format_changed_scenario
-from lighttime.scenario.changes import change_settings, expand_assignments
+from lighttime.scenario.changed_files import REQUEST_NAME, format_changed_scenario, list_request_lines
+from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.scenario.writer import write_files
@@ -37,7 +37,6 @@ from lighttime.tuner.trials.processes import KEPT_RUN_NAMES
 
 SETTINGS_NAME: Final = "settings.toml"
 REMEDIES_NAME: Final = "remedies"
-REQUEST_NAME: Final = "request.txt"
 REPORT_NAME: Final = "report.txt"
 PAGE_NAME: Final = "report.html"
 RESULT_NAME: Final = "tuning.json"
@@ -56,11 +55,8 @@ OUTPUT_NAMES: Final = (
 
 
 def _format_remedy(scenario: Scenario, settings: Settings, remedy: Remedy) -> dict[str, str]:
-    lines = [
-        line
-        for change in remedy.changes
-        for line in change.details or expand_assignments(settings, change.assignments)
-    ]
+    lines = list_request_lines(scenario, settings, remedy.changes)
+    lines.append(f"# Start from the settings in ../../{SETTINGS_NAME}.")
     settings = change_settings(settings, remedy.changes)
     files = format_changed_scenario(scenario, settings, remedy.changes, remedy.describe_result())
     return files | {REQUEST_NAME: "".join(f"{escape_controls(line)}\n" for line in lines)}

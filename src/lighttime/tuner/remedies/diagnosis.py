@@ -84,6 +84,8 @@ def _describe_use(plan: Plan, actual: ContactTable, outcome: Outcome) -> Diagnos
         "Not found: no settings tried deliver everything on time, but no bound rules it out.",
         f"Most heavily used: {join_names(names) or 'nothing was transmitted'}.",
     ]
+    if outcome.partial_count:
+        lines.append("Lost best-effort bytes are never repaired, unless green_size is 0.")
     unrepairable = tuple(
         link
         for link in sorted(set(actual.link[actual.loss > 0].tolist()))

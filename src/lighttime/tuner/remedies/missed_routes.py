@@ -1,6 +1,6 @@
 """When the missed submissions were due, and the links on which they travelled or waited."""
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from functools import cache
 from typing import Final, NamedTuple
@@ -31,7 +31,9 @@ def find_due_period(plan: Plan, missed: MissedRange) -> tuple[int, int]:
 
 def list_missed_routes(plan: Plan, outcomes: list[Outcome]) -> Iterator[MissedRoute]:
     """Yield the routes of up to `MAX_ROUTE_COUNT` evenly spaced ranges of missed submissions."""
-    sources, peers = plan.link_source.tolist(), plan.link_destination.tolist()
+    peers, senders = plan.link_destination.tolist(), defaultdict[int, list[int]](list)
+    for node, peer in zip(plan.link_source.tolist(), peers, strict=True):
+        senders[peer].append(node)
 
     @cache
     def count_hops(destination: int) -> dict[int, int]:
@@ -39,7 +41,7 @@ def list_missed_routes(plan: Plan, outcomes: list[Outcome]) -> Iterator[MissedRo
         counts, queue = {destination: 0}, deque([destination])
         while queue:
             peer = queue.popleft()
-            for node in map(sources.__getitem__, plan.get_inbound_links(peer)):
+            for node in senders[peer]:
                 if node not in counts:
                     counts[node] = counts[peer] + 1
                     queue.extend([node] * plan.nodes[node].transit)

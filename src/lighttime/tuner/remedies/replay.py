@@ -2,7 +2,8 @@
 
 import contextlib
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
 from itertools import chain
@@ -29,6 +30,7 @@ from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
 from lighttime.tuner.trials.samples import SampleModel
 
 _STEPS: Final = (7, 10, -1)  # the factors 2 and 8, and the largest
+_COMBINING_SHARE: Final = 0.5  # of the remaining time; the rest is for the reduction
 _PASS_STEPS: Final = (0, 6, -1)  # one pass, the square root of their number, and all
 
 
@@ -115,34 +117,59 @@ def _summarize_attempt(plan: Plan, changes: Combination, outcome: Outcome) -> At
     )
 
 
-def _is_on_time(experiment: Experiment, changes: Combination) -> bool:
-    return any(outcome.is_on_time for outcome in experiment.results.get(changes, []))
+class _AdviceSearch:
+    """Finds the best changes of ever more costly stages. `experiment` has one sample."""
 
+    def __init__(self, experiment: Experiment, candidates: Candidates) -> None:
+        self._experiment, self._runner = experiment, experiment.runner
+        self._pending = deque(chain(*candidates))  # the changes to replay alone, in order
+        self.is_finished = True  # False once the budget has ended a step
 
-def _search_changes(experiment: Experiment, stages: list[Sequence[Change]]) -> Reduction:
-    """Add the changes of one stage after another until everything is on time, then reduce them."""
-    best, changes = experiment.select_best_combination(), list[Change]()
-    try:
-        for index, stage in enumerate(stages):
-            if experiment.seeks_delivery and _is_on_time(experiment, best):
-                break
-            changes += stage
-            experiment.replay_combinations(zip(changes), zip(chain(*stages[index + 1 :])))
-            best = experiment.find_best_combination(changes)
-    except OutOfTimeError:
+    def is_on_time(self, changes: Combination) -> bool:
+        return any(item.is_on_time for item in self._experiment.results.get(changes, []))
+
+    @property
+    def is_cured(self) -> bool:
+        experiment = self._experiment
+        return experiment.seeks_delivery and any(map(self.is_on_time, experiment.results))
+
+    @contextlib.contextmanager
+    def limit_time(self, share: float = 1) -> Iterator[None]:
+        """End the block after `share` of the remaining time."""
+        deadline = self._runner.deadline
+        self._runner.deadline -= (1 - share) * self._runner.remaining_seconds
+        try:
+            yield
+        except OutOfTimeError:
+            self.is_finished = False
+        self._runner.deadline = deadline
+
+    def search_changes(self, changes: list[Change]) -> None:
+        """Replay `changes` alone, and then combined, until a replay is on time."""
+        with self.limit_time():
+            while self._pending and self._pending[0] in changes and not self.is_cured:
+                change = self._pending.popleft()
+                self._experiment.replay_combinations([(change,)], zip(self._pending))
+        if not self.is_cured:
+            with self.limit_time(_COMBINING_SHARE):
+                self._experiment.find_best_combination(changes)
+
+    def reduce_best(self) -> Reduction:
+        experiment = replace(self._experiment, results=dict(self._experiment.results))
+
+        def can_replace(old: Combination, new: Combination, others: Iterable[Combination]) -> bool:
+            experiment.replay_combinations([new], others)
+            if not (effect := experiment.compare_combinations(old, new)):
+                return False
+            if experiment.seeks_delivery:
+                return not effect.delivers_less
+            gain = experiment.compare_combinations((), new)
+            return bool(gain and gain.is_better and not effect.reverse.is_better)
+
         best = experiment.select_best_combination()
-    reducing = replace(experiment, label="Reducing the remedy", results=dict(experiment.results))
-
-    def can_replace(old: Combination, new: Combination, others: Iterable[Combination]) -> bool:
-        reducing.replay_combinations([new], others)
-        if not (effect := reducing.compare_combinations(old, new)):
-            return False
-        if experiment.seeks_delivery:
-            return not effect.delivers_less
-        gain = reducing.compare_combinations((), new)
-        return bool(gain and gain.is_better and not effect.reverse.is_better)
-
-    return reduce_remedy(best, can_replace)
+        if self.is_cured:  # even if its gain over another result is small
+            best = next(filter(self.is_on_time, sorted(experiment.results, key=len)))
+        return reduce_remedy(best, can_replace)
 
 
 def try_remedies(
@@ -156,27 +183,32 @@ def try_remedies(
 ) -> RemedyReport:
     """Replay `candidates`, singly and combined, for at most `seconds`.
 
-    Client bundles are not replayed. `measure_baseline` supplies the run's own outcome in place of
-    a replay without changes.
+    Client bundles are not replayed. If the replay without changes does not finish,
+    `measure_baseline` supplies the run's own outcome.
     """
     deadline, model = time.monotonic() + seconds, SampleModel(rebuild_scenario(run_config))
-    corrections, protocol_settings, limits, passes = candidates
     with open_runner(model, None, Observer(), job_count, executor=executor) as runner:
         runner.deadline = deadline
         experiment = Experiment(
             runner, "Replaying remedies", run_config.settings, [model.own_sample]
         )
-        results = experiment.results
-        if measure_baseline and seconds:
-            results[()] = [measure_baseline()]
-        with contextlib.suppress(OutOfTimeError):
-            experiment.replay_combinations([combine_mildest(corrections), ()])
-        experiment.seeks_delivery = not _is_on_time(experiment, ())
-        stages = [[*corrections, *protocol_settings], limits]
-        reductions = [_search_changes(experiment, stages)]
-        if passes and not _is_on_time(experiment, experiment.select_best_combination()):
-            reductions.append(_search_changes(experiment, [[*chain(*candidates)]]))
-        is_expired = not runner.remaining_seconds
+        search, results = _AdviceSearch(experiment, candidates), experiment.results
+        singles = [*zip(chain(*candidates))]
+        with search.limit_time():
+            corrections = combine_mildest(candidates.corrections)
+            experiment.replay_combinations([corrections, ()], singles)
+        if () not in results:
+            with search.limit_time():  # collects the replays that idle workers have finished
+                experiment.replay_combinations(singles)
+            if measure_baseline and results:
+                results[()] = [measure_baseline()]
+        experiment.seeks_delivery = not search.is_on_time(())
+        search.search_changes([*candidates.corrections, *candidates.protocol_settings])
+        search.search_changes([*chain(*candidates[:-1])])
+        reductions = [search.reduce_best()]
+        if candidates.passes and not search.is_cured:
+            search.search_changes([*chain(*candidates)])
+            reductions.append(search.reduce_best())
         experiment.replay_combinations(item.changes for item in reductions if item.changes)
     attempts = {
         key: _summarize_attempt(run_config.plan, key, item) for key, (item,) in results.items()
@@ -195,8 +227,8 @@ def try_remedies(
         baseline,
         best,
         ranked,
-        [item for item in chain(*candidates) if is_expired and (item,) not in attempts],
         runner.last_error,
         best_settings=best_settings if best and best.needs_scenario else None,
+        is_finished=search.is_finished,
         is_minimal=all(item.is_minimal for item in reductions),
     )

@@ -204,11 +204,11 @@ def list_delivery_changes(
     yield hops.derive_change("max_retries", 3)
     if settings.timers.policy == "fixed":
         yield from (hops.derive_change("round_trip", scale) for scale in (2, 4))
-    else:
-        reason = "Resend on a fixed timer, which needs no return contact"
-        yield Change(reason, ("timers.policy=fixed",), "policy")
     passes = find_passes(hops.plan.contacts)
     one_way_hops = [hop for group in hops.groups for hop in group if not hop.return_rate]
+    if one_way_hops and settings.timers.policy != "fixed":
+        reason = "Resend on a fixed timer, which needs no return contact"
+        yield Change(reason, ("timers.policy=fixed",), "policy")
     # A hop can lose too few segments for a measured rate, so its `loss` may be 0.
     lossy_hops = [hop for hop in one_way_hops if hop.loss]
     for selected_hops in filter(None, [lossy_hops, one_way_hops * (one_way_hops != lossy_hops)]):
@@ -220,17 +220,18 @@ def list_delivery_changes(
         yield Change(reason, ("timers.policy=fixed", *assignments), "policy")
     max_size = max(flow.max_size for flow in hops.plan.flows)
     bundle_size = min(settings.max_bundle_size, max_size)
-    for divisor in BUNDLE_SIZE_DIVISORS:
-        size = round_up_significant(bundle_size / divisor)
-        if size >= MIN_SEGMENTS_PER_BUNDLE * settings.ltp.segment_size:
-            reason = "Use smaller fragments, which fit short contacts and small stores"
-            yield Change(reason, (f"max_bundle_size={format_size(size)}",), "max_bundle_size")
+    if assignments := _limit_late_lifetimes(resolve_plan(hops.plan, settings), outcomes):
+        reason = "Expire at the deadline, because routing and queues act on the expiry"
+        yield Change(reason, assignments, "deadline")
     if max_size > bundle_size:
         assignment = f"max_bundle_size={format_size(round_up_significant(max_size))}"
         yield Change("Send each submission as one bundle", (assignment,), "max_bundle_size")
-    if assignments := _limit_late_lifetimes(resolve_plan(hops.plan, settings), outcomes):
-        reason = "Expire at the deadline, because routing and queues act on the expiry"
-        yield Change(reason, assignments, "lifetime")
+    min_size = MIN_SEGMENTS_PER_BUNDLE * settings.ltp.segment_size
+    sizes = (round_up_significant(bundle_size / divisor) for divisor in BUNDLE_SIZE_DIVISORS)
+    for size in dict.fromkeys(max(size, min_size) for size in sizes):
+        if size < bundle_size:
+            reason = "Use smaller fragments, which fit short contacts and small stores"
+            yield Change(reason, (f"max_bundle_size={format_size(size)}",), "max_bundle_size")
 
 
 def propose_changes(hops: HopClasses, settings: Settings, outcomes: list[Outcome]) -> list[Change]:

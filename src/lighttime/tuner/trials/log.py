@@ -45,6 +45,7 @@ class TrialLog:
                     entry = msgspec.json.decode(line, type=_Entry)
                     if entry.format_version == FORMAT_VERSION and not entry.result.error:
                         self.results[entry.key] = entry.result
+        self.loaded_keys = frozenset(self.results)
 
     def compute_key(self, trial: Trial) -> str:
         return compute_digest((self._context, compute_plugin_digest(trial.settings), trial))

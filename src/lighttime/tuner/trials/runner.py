@@ -111,6 +111,7 @@ class TrialRunner:
         self._running: dict[Future[TrialResult], tuple[str, Trial, Reservation]] = {}
         self._pending: dict[str, Trial] = {}  # by key, in the order of submission
         self._failed_keys: set[str] = set()
+        self._reused_keys: set[str] = set()
         self._min_seconds = 0.0  # the shortest whole replay on node processes
         self.deadline = math.inf  # in monotonic time
         self.replay_count = 0
@@ -122,6 +123,11 @@ class TrialRunner:
     def error_count(self) -> int:
         """The number of failed trials that a batch needed."""
         return len(self._failed_keys)
+
+    @property
+    def reused_count(self) -> int:
+        """The number of trials that a batch needed, and that an earlier command had finished."""
+        return len(self._reused_keys)
 
     @property
     def remaining_seconds(self) -> float:
@@ -200,6 +206,8 @@ class TrialRunner:
         for future in [item for item in self._running if item.done()]:
             self._collect_result(future)
         batch = {self._log.compute_key(trial): trial for trial in trials}
+        reused_keys = self._log.loaded_keys.intersection(batch)
+        self._reused_keys.update(key for key in reused_keys if self._is_final(key, max_burst_count))
         ordered_trials = sorted(trials, key=lambda trial: -trial.load)
         self._set_pending([*ordered_trials, *next_trials, *self.idle_trials], max_burst_count)
         while open_keys := {key for key in batch if not self._is_final(key, max_burst_count)}:
