@@ -200,7 +200,10 @@ class TuningSession:
         required_samples = self._observed_samples + losses
         changes = search.verify_changes(best, fresh_samples, required_samples)
         stresses = self._losses.list_stresses(search.settings) if changes else []
-        if costs := search.describe_stress_costs(changes, stresses):
+        costs = search.describe_stress_costs(changes, stresses)
+        if not (costs or all(item.delivers_more for item in changes)):
+            costs = search.describe_stress_costs(changes, self._list_survived_crashes(changes))
+        if costs:
             cures = search.select_cures(changes, costs)
             changes = search.verify_changes(cures, fresh_samples, required_samples)
         # A second search sees only the failures of the first result, which favors any other.
@@ -209,6 +212,14 @@ class TuningSession:
             self._adopt_changes(changes, search.describe_stress_costs(changes, stresses))
             result.tradeoffs = search.tradeoffs
         result.tried_count, result.is_search_finished = len(search.tried_combinations), True
+
+    def _list_survived_crashes(self, changes: list[MeasuredChange]) -> list[Sample]:
+        """Return the shortest fatal crashes of `changes` under which the start misses nothing."""
+        start = self._search.settings
+        changed = change_settings(start, [item.change for item in changes])
+        crashes = self._losses.find_shortest_fatal_crashes(changed)
+        outcomes = measure_samples(self._runner, "Verifying changes under stress", start, crashes)
+        return [sample for sample, outcome in outcomes.items() if outcome.is_on_time]
 
     def _validate_result(self, purpose: str) -> validation.Validation:
         """Confirm and validate the result. Revert it if it misses more than the start."""

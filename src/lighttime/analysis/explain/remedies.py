@@ -124,7 +124,7 @@ def describe_remedies(
     run: FinishedRun, report: RemedyReport | None, suggestions: Iterable[str]
 ) -> list[str]:
     """Describe the replayed changes, then the `suggestions` that no replay can test."""
-    lines = []
+    lines: list[str] = []
     if report and report.baseline and report.attempts:
         lines += _describe_attempts(run, report, report.baseline)
     if report and report.error:

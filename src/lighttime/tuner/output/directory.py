@@ -11,7 +11,11 @@ from lighttime.analysis.report.page import render_page
 from lighttime.analysis.text_table import escape_controls
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import format_settings
-from lighttime.scenario.changed_files import REQUEST_NAME, format_changed_scenario, list_request_lines
+from lighttime.scenario.changed_files import (
+    REQUEST_NAME,
+    format_changed_scenario,
+    list_request_lines,
+)
 from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
@@ -56,7 +60,8 @@ OUTPUT_NAMES: Final = (
 
 def _format_remedy(scenario: Scenario, settings: Settings, remedy: Remedy) -> dict[str, str]:
     lines = list_request_lines(scenario, settings, remedy.changes)
-    lines.append(f"# Start from the settings in ../../{SETTINGS_NAME}.")
+    if settings != scenario.settings:
+        lines.append(f"# Start from the settings in ../../{SETTINGS_NAME}.")
     settings = change_settings(settings, remedy.changes)
     files = format_changed_scenario(scenario, settings, remedy.changes, remedy.describe_result())
     return files | {REQUEST_NAME: "".join(f"{escape_controls(line)}\n" for line in lines)}

@@ -23,8 +23,11 @@ from lighttime.tuner.trials.samples import list_link_names
 
 MIN_EXTENSION_ROUND_TRIPS: Final = 1.25  # so that a loss at the old end of a pass is repaired
 _GOLDEN_RATIO: Final = 0.618034  # its multiples spread evenly modulo 1
-# The ranks of a pass, by the relation of its link to a missed submission.
-_USED_RANK, _ONWARD_RANK, _OTHER_TIME_RANK, _BINDING_RANK, _UNRELATED_RANK = range(5)
+# The ranks of a pass: on a route of missed submissions while they were underway, beside that
+# period, or at another time; or else on a heavily used link.
+_USED_RANK, _ONWARD_RANK, _ADJACENT_RANK, _OTHER_TIME_RANK, _BINDING_RANK, _UNRELATED_RANK = range(
+    6
+)
 
 
 def _has_overlap(sorted_contacts: list[AddedContact], contact: AddedContact) -> bool:
@@ -74,13 +77,18 @@ class PassRequests:
             for rank, links in (_USED_RANK, route.used_links), (_ONWARD_RANK, route.onward_links):
                 for link in links:
                     rows = np.arange(*passes.offsets[link : link + 2])
-                    ranks[rows] = ranks[rows].clip(max=_OTHER_TIME_RANK)
-                    rows = rows[
-                        (self._previous_ends[rows] < route.end)
-                        & (self._next_starts[rows] > route.start)
-                        & (ranks[rows] > rank)
-                    ]
-                    ranks[rows], self._periods[rows] = rank, (route.start, route.end)
+                    new_ranks = np.select(
+                        [
+                            (passes.start[rows] < route.end) & (passes.end[rows] > route.start),
+                            (self._previous_ends[rows] < route.end)
+                            & (self._next_starts[rows] > route.start),
+                        ],
+                        [rank, _ADJACENT_RANK],
+                        _OTHER_TIME_RANK,
+                    )
+                    is_nearer = new_ranks < ranks[rows].clip(max=_OTHER_TIME_RANK)
+                    self._periods[rows[is_nearer]] = route.start, route.end
+                    ranks[rows] = np.minimum(ranks[rows], new_ranks)
         is_scheduled = passes.end - passes.start < self._plan.end
         rows = np.flatnonzero((ranks < _UNRELATED_RANK) & is_scheduled)
         return [*rows[np.lexsort((rows * _GOLDEN_RATIO % 1, ranks[rows]))].tolist()]
@@ -96,12 +104,15 @@ class PassRequests:
             )
 
     def _create_contacts(self, row: int, start: int, duration: int) -> list[AddedContact]:
-        """Return the first part of that period in which the link of `row` has no pass, if any."""
+        """Return the first part of that period in which the link of `row` has no pass, if any.
+
+        It never joins the next pass, which would then lose its own random outage.
+        """
         passes, end = self._passes, min(self._plan.end, start + duration)
         link, start = passes.link.item(row), max(0, start)
-        for other in self._find_rows(link, start, end):
+        for other in self._find_rows(link, start, end + SECOND):
             if passes.start[other] > start:
-                end = passes.start.item(other)
+                end = passes.start.item(other) - SECOND
                 break
             start = passes.end.item(other)
         return [AddedContact(link, start, end, passes.end.item(row) - 1)] * (start < end)
@@ -125,8 +136,10 @@ class PassRequests:
             if not ((actual.start[rows] < end) & (actual.end[rows] >= end - SECOND)).any():
                 return Change("")  # it did not last until its end
         min_duration = math.ceil(MIN_EXTENSION_ROUND_TRIPS * 2 * passes.delay.item(row))
-        duration = min(max(end - start, min_duration), self._next_starts.item(row) - end)
-        duration = duration // SECOND * SECOND
+        duration = max(end - start, min_duration) // SECOND * SECOND
+        if not (own_contacts := self._create_contacts(row, end, duration)):
+            return Change("")
+        duration = own_contacts[0].end - end
         contacts = [
             contact
             for other in self._list_pair_rows(row)

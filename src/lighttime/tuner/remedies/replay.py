@@ -2,11 +2,9 @@
 
 import contextlib
 import time
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
-from itertools import chain
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -30,8 +28,8 @@ from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
 from lighttime.tuner.trials.samples import SampleModel
 
 _STEPS: Final = (7, 10, -1)  # the factors 2 and 8, and the largest
-_COMBINING_SHARE: Final = 0.5  # of the remaining time; the rest is for the reduction
-_PASS_STEPS: Final = (0, 6, -1)  # one pass, the square root of their number, and all
+_SEARCH_SHARE: Final = 0.5  # of the remaining time, for one stage; the rest is for later steps
+_PASS_STEPS: Final = (4, 8, -1)  # the cube root of the number of passes, its square, and all
 
 
 def _derive_contact_inputs(run_config: RunConfig) -> ContactInputs:
@@ -96,7 +94,7 @@ def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> Candidate
         corrections,
         select_effective(list_delivery_changes(hops, settings, [outcome])),
         select_effective(steps[step] for steps in limit_series for step in _STEPS),
-        [*dict.fromkeys(steps[step] for steps in pass_series for step in _PASS_STEPS)],
+        [*dict.fromkeys(steps[step] for step in _PASS_STEPS for steps in pass_series)],
     )
 
 
@@ -120,9 +118,9 @@ def _summarize_attempt(plan: Plan, changes: Combination, outcome: Outcome) -> At
 class _AdviceSearch:
     """Finds the best changes of ever more costly stages. `experiment` has one sample."""
 
-    def __init__(self, experiment: Experiment, candidates: Candidates) -> None:
+    def __init__(self, experiment: Experiment) -> None:
         self._experiment, self._runner = experiment, experiment.runner
-        self._pending = deque(chain(*candidates))  # the changes to replay alone, in order
+        self._changes: list[Change] = []  # that have been replayed alone
         self.is_finished = True  # False once the budget has ended a step
 
     def is_on_time(self, changes: Combination) -> bool:
@@ -144,15 +142,26 @@ class _AdviceSearch:
             self.is_finished = False
         self._runner.deadline = deadline
 
-    def search_changes(self, changes: list[Change]) -> None:
-        """Replay `changes` alone, and then combined, until a replay is on time."""
-        with self.limit_time():
-            while self._pending and self._pending[0] in changes and not self.is_cured:
-                change = self._pending.popleft()
-                self._experiment.replay_combinations([(change,)], zip(self._pending))
-        if not self.is_cured:
-            with self.limit_time(_COMBINING_SHARE):
-                self._experiment.find_best_combination(changes)
+    def replay_alone(self, changes: Iterable[Change]) -> None:
+        """Replay each of `changes`, in order, until one is on time."""
+        singles = [*zip(changes)]
+        try:
+            for index, single in enumerate(singles):
+                if not self.is_cured:
+                    self._experiment.replay_combinations([single], singles[index + 1 :])
+        except OutOfTimeError:
+            self._experiment.replay_combinations(singles)  # collects those of idle workers
+
+    def search_stage(self, changes: Sequence[Change]) -> None:
+        """Replay `changes` alone and, unless one is on time, combined with the earlier ones."""
+        experiment = self._experiment
+        with self.limit_time(_SEARCH_SHARE):
+            self.replay_alone(changes)
+        # A change that was too slow alone would delay each round.
+        self._changes += [item for item in changes if (item,) in experiment.results]
+        if changes and not self.is_cured:
+            with self.limit_time(_SEARCH_SHARE):
+                experiment.find_best_combination(self._changes)
 
     def reduce_best(self) -> Reduction:
         experiment = replace(self._experiment, results=dict(self._experiment.results))
@@ -192,22 +201,24 @@ def try_remedies(
         experiment = Experiment(
             runner, "Replaying remedies", run_config.settings, [model.own_sample]
         )
-        search, results = _AdviceSearch(experiment, candidates), experiment.results
-        singles = [*zip(chain(*candidates))]
+        search, results = _AdviceSearch(experiment), experiment.results
+        corrections, protocol_settings, limits, passes = candidates
+        singles = [*zip([*corrections, *protocol_settings, *limits])]
+        # Poor settings replay slowly, so the first replays undo them all.
+        corrected = [combine_mildest([*corrections, *items]) for items in ((), limits)]
         with search.limit_time():
-            corrections = combine_mildest(candidates.corrections)
-            experiment.replay_combinations([corrections, ()], singles)
+            experiment.replay_combinations([*corrected * bool(corrections), ()], singles)
         if () not in results:
             with search.limit_time():  # collects the replays that idle workers have finished
                 experiment.replay_combinations(singles)
             if measure_baseline and results:
                 results[()] = [measure_baseline()]
         experiment.seeks_delivery = not search.is_on_time(())
-        search.search_changes([*candidates.corrections, *candidates.protocol_settings])
-        search.search_changes([*chain(*candidates[:-1])])
+        search.search_stage([*corrections, *protocol_settings])
+        search.search_stage(limits)
         reductions = [search.reduce_best()]
-        if candidates.passes and not search.is_cured:
-            search.search_changes([*chain(*candidates)])
+        if passes and not search.is_cured:
+            search.search_stage(passes)
             reductions.append(search.reduce_best())
         experiment.replay_combinations(item.changes for item in reductions if item.changes)
     attempts = {
