@@ -70,7 +70,7 @@ def report_command(
     write_page(page, path)
     print(page.verdict)
     if page.bottleneck:
-        print(escape_controls(f"  Bottleneck: {page.bottleneck}"))
+        print(escape_controls(f"  Proved limit: {page.bottleneck}"))
     for callout in page.callouts:
         print(escape_controls(f"  {callout.title}: {callout.impact}"))
         if callout.title == REMEDY_TITLE or callout.level == "warning":
