@@ -5,6 +5,7 @@ import re
 import shlex
 import shutil
 from functools import partial
+from itertools import chain
 from random import Random
 
 from lighttime.analysis.explain.remedies import describe_effect
@@ -35,21 +36,22 @@ def create_storage_run(directory, *settings):
 def test_combined_advice_delivers_when_its_options_are_applied(tmp_path, capsys):
     run = create_storage_run(tmp_path / "before")
     _, output = capture_command(capsys, "report", run.directory)
-    assert re.search(r"Best: .*lifetime=20 min.*storage=60 kB.* recovers all 30 kB", output)
+    assert re.search(r"to the plan: .*lifetime=20 min.*storage=60 kB.* recovers all 30 kB", output)
+    assert "Best: set nodes.a.storage=60 kB, and add the pass a<->b" in output
+    options = re.search("Its settings: (.*)", output)[1]
     assert "Tested: set nodes.a.storage=60 kB. That recovers 0 B of 30 kB" in output
     _, output = capture_command(capsys, "explain", run.directory, "flow0:0", "--json", "--budget=0")
-    assert json.loads(output)["cause"]["remedies"][0].startswith("Best: ")
-    options = build_run_page(run, find_remedies(run, 0)).callouts[-1].command
+    assert json.loads(output)["cause"]["remedies"][0].startswith("Best ")
     after = create_storage_run(tmp_path / "after", *shlex.split(options)[1::2])
     assert after.summary.is_fully_delivered
 
 
-def test_advice_without_a_replay_is_marked_as_untested(tmp_path, failing_run, capsys):
+def test_no_change_is_advised_without_a_replay(tmp_path, failing_run, capsys):
     run = FinishedRun(shutil.copytree(failing_run.directory, tmp_path / "run"))
     _, output = capture_command(capsys, "explain", run.directory, "images:7", "--budget=0")
     remedies = output.split("What to change:\n")[1].splitlines()
-    assert "  Not tested: set flows.images.lifetime=67 min." in remedies
-    assert all(line.startswith("  Not tested: ") or "--budget" in line for line in remedies)
+    assert remedies[0].startswith("  The budget ended before any change was replayed")
+    assert "lifetime=" not in output
 
 
 def test_run_is_the_baseline_if_its_replay_times_out(tmp_path, monkeypatch):
@@ -67,7 +69,7 @@ def test_run_is_the_baseline_if_its_replay_times_out(tmp_path, monkeypatch):
     run = create_run(tmp_path, make_lost_contact_run_config())
     *causes, advice = build_run_page(run, find_remedies(run, 600)).callouts
     assert advice.impact.startswith("tested by")
-    assert re.match("Best: .* recovers all 250 kB", advice.evidence[0])
+    assert re.search("Best: .* recovers all 250 kB", "\n".join(advice.evidence))
     assert advice.evidence[-1].startswith("Not tested: add a contact from relay")
     assert "add a contact" not in str(causes).lower()
 
@@ -85,7 +87,7 @@ def test_global_session_limit_is_corrected_by_one_key():
     contacts = both_ways("a", "b", 0, 900) + both_ways("b", "c", 0, 900, 1e7, 100)
     run_config = make_run_config(contacts, [make_flow("a", "c")], settings=["ltp.max_sessions=1"])
     outcome = measure_replay(run_config, ReplayLimits()).outcome
-    (change,) = replay.list_candidate_changes(run_config, outcome)
+    (change,) = chain(*replay.list_candidate_changes(run_config, outcome))
     (assignment,) = change.assignments
     assert int(assignment.removeprefix("ltp.max_sessions=")) > 32
 

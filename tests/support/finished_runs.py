@@ -1,6 +1,7 @@
 """Run directories of small in-process replays, for tests of reports and explanations."""
 
 from dataclasses import replace
+from itertools import chain
 
 from lighttime.analysis.audit.run_directory import audit_run
 from lighttime.analysis.finished_run import FinishedRun
@@ -49,4 +50,4 @@ def make_lost_contact_run_config(names=("rover", "relay", "earth"), flow="images
 
 
 def list_run_changes(run):
-    return list_candidate_changes(run.run_config, measure_run(run))
+    return [*chain(*list_candidate_changes(run.run_config, measure_run(run)))]

@@ -67,7 +67,8 @@ def test_no_partial_result_contradicts_the_final_one(tune, tmp_path):
         results.append(tune(scenario, budget_seconds=12 * REPLAY_SECONDS))
     *partial_results, final_result = results
     assert partial_results[0].validation.has_failed
-    assert not any(result.diagnosis or result.sizing for result in partial_results)
+    assert not any(result.diagnosis for result in partial_results)
+    assert all(result.sizing in (None, final_result.sizing) for result in partial_results)
     assert final_result.get_exit_status() == 0
     (tmp_path / "trials.jsonl").write_text("")
     assert list_verdicts(tune(scenario, budget_seconds=1e7)) == list_verdicts(final_result)

@@ -89,7 +89,11 @@ def test_tolerated_loss_must_be_survived_in_every_order(tune):
     assert result.refusals[0].startswith("NOT met without the pass a<->e at 5 s: alarms misses")
 
 
-def test_verified_remedy_passes_the_checks_of_its_target(tune, tmp_path):
+@pytest.mark.parametrize(
+    ("timing", "expected_kind"),
+    [("lifetime=42", "lifetime"), ("start=5, lifetime=55", "deferred-products")],
+)
+def test_verified_remedy_passes_the_checks_of_its_target(tune, tmp_path, timing, expected_kind):
     """The least added pass suffices only if `alarms` is queued before `images`."""
     (tmp_path / "contacts.csv").write_text(
         "source,destination,start (s),end (s),rate (kbit/s),delay (s)\n"
@@ -97,7 +101,7 @@ def test_verified_remedy_passes_the_checks_of_its_target(tune, tmp_path):
     )
     (tmp_path / "scenario.toml").write_text(
         'files.planned_contacts = "contacts.csv"\nsettings.max_bundle_size = "20 kB"\nflows = [\n'
-        '{name="alarms", source="a", destination="e", size="100 kB", count=1, lifetime=42},\n'
+        f'{{name="alarms", source="a", destination="e", size="100 kB", count=1, {timing}}},\n'
         '{name="images", source="a", destination="e", size="400 kB", count=1}]\n'
     )
     result = tune(load_scenario(tmp_path), target="ion")
@@ -107,7 +111,8 @@ def test_verified_remedy_passes_the_checks_of_its_target(tune, tmp_path):
     scenarios = [
         load_scenario(tmp_path / "remedies" / name) for name in verified if name != "lifetime"
     ]
-    assert scenarios
+    assert expected_kind in verified
+    assert "added-passes" not in verified
     for scenario in scenarios:
         assert tune(scenario, target="ion").get_exit_status() == 0
 

@@ -327,7 +327,7 @@ def test_crashes_of_the_error_model_fail_validation(tune):
     ("downlink_end", "storage", "phrases"),
     [
         (1100, {"b": 600_000}, ["Proved impossible", "b storage", "nodes.b.storage="]),
-        (1005, {}, ["Proved impossible", "Binding: b->c", "extend the pass b<->c at", "defer"]),
+        (1005, {}, ["Proved impossible", "Binding: b->c", "extend the pass b<->c at"]),
         (1100, {"b": 1_001_000}, ["Not found", "nodes.b.storage="]),
     ],
 )

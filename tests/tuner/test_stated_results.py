@@ -100,7 +100,7 @@ hops."lander->earth".margin = "5 s"
 
 @pytest.fixture(autouse=True)
 def replay_inline(monkeypatch):
-    try_inline = partial(replay.try_remedies, executor=InlineExecutor())
+    try_inline = partial(replay.try_remedies, job_count=1, executor=InlineExecutor())
     monkeypatch.setattr(replay, "try_remedies", try_inline)
 
 
@@ -217,7 +217,8 @@ def make_outage_run_config():
 
 def test_time_added_inside_an_outage_carries_nothing():
     added = tuple(AddedContact(link, 200 * SECOND, 700 * SECOND, 0) for link in (0, 1))
-    report = replay.try_remedies(make_outage_run_config(), [Change("", added_contacts=added)], 600)
+    candidates = replay.Candidates(passes=[Change("", added_contacts=added)])
+    report = replay.try_remedies(make_outage_run_config(), candidates, 600)
     assert report.attempts[0].undelivered_bytes == report.baseline.undelivered_bytes
 
 

@@ -10,7 +10,7 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.resolve import build_run_config
-from lighttime.tuner.remedies.replay import rebuild_scenario, try_remedies
+from lighttime.tuner.remedies.replay import Candidates, rebuild_scenario, try_remedies
 from lighttime.tuner.trials.runner import InlineExecutor, Observer, open_runner
 from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import Trial
@@ -119,9 +119,10 @@ def test_remedies_that_help_only_together_are_found_without_the_useless_one():
         Change("useless", ("timers.margin=3s",)),
         Change("pass", added_contacts=(AddedContact(0, 505 * SECOND, 510 * SECOND, 500 * SECOND),)),
     ]
-    report = try_remedies(run_config, changes, 600, executor=InlineExecutor())
+    candidates = Candidates(limits=changes[:2], protocol_settings=changes[2:3], passes=changes[3:])
+    report = try_remedies(run_config, candidates, 600, executor=InlineExecutor())
     assert (report.baseline.undelivered_counts, report.best.undelivered_counts) == ([1], [0])
     assert [change.description for change in report.best.changes] == ["long", "pass"]
-    assert (report.attempts[0], report.untried) == (report.best, [])
-    report = try_remedies(run_config, changes, 0, executor=InlineExecutor())
-    assert (report.baseline, report.best, report.untried) == (None, None, changes)
+    assert (report.attempts[0], report.is_finished, report.is_minimal) == (report.best, True, True)
+    report = try_remedies(run_config, candidates, 0, executor=InlineExecutor())
+    assert (report.baseline, report.best, report.is_finished) == (None, None, False)

@@ -138,11 +138,6 @@ def tune_idle_timer_storm(tune):
     return contacts, flows, start, tune(make_scenario(contacts, flows, end=5760), settings=start)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/tuned-settings-tolerate-less-downtime.md",
-)
 def test_result_misses_no_more_than_the_start_under_any_crash(tune):
     contacts, flows, start, result = tune_idle_timer_storm(tune)
     for downtime in range(180, 2160, 180):
@@ -155,12 +150,12 @@ def test_result_misses_no_more_than_the_start_under_any_crash(tune):
 
 def test_longer_crash_that_only_the_start_survives_is_stated(tune):
     contacts, flows, start, result = tune_idle_timer_storm(tune)
-    assert result.settings.timers.policy == "plan"
-    (line,) = (line for line in list_verdicts(result) if "tolerates longer crashes" in line)
+    assert result.settings == start
+    (line,) = (line for line in list_verdicts(result) if "Not adopted: timers.policy=plan" in line)
     downtime = parse_duration(re.search("b down for (.*) from 0", line)[1]) / SECOND
     crashed = make_scenario(contacts, flows, end=5760, crashes=[("b", 0, downtime)])
-    before, after = (replay_scenario(crashed, item).bundles for item in (start, result.settings))
-    assert f"cost {before.delivered - after.delivered} more missed submissions" in line
+    before, after = (replay_scenario(crashed, item).bundles for item in (start, None))
+    assert f"but {before.delivered - after.delivered} more missed submissions" in line
 
 
 @pytest.mark.parametrize(("storage", "is_verified"), [(2_000_000, True), (300_000, False)])

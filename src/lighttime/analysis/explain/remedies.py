@@ -38,6 +38,15 @@ def _describe_changes(run: FinishedRun, attempt: Attempt) -> str:
     return ", and ".join(_describe_change(run, change) for change in attempt.changes)
 
 
+def _list_assignments(run: FinishedRun, attempt: Attempt) -> list[str]:
+    assignments = (item for change in attempt.changes for item in change.assignments)
+    return expand_assignments(run.run_config.settings, assignments)
+
+
+def _format_set_options(assignments: list[str]) -> str:
+    return shlex.join(word for assignment in assignments for word in ("--set", assignment))
+
+
 def format_options(run: FinishedRun, report: RemedyReport) -> str:
     """Return the arguments of `lighttime run` that make all changes of `report.best`.
 
@@ -48,12 +57,10 @@ def format_options(run: FinishedRun, report: RemedyReport) -> str:
     if attempt.needs_scenario:
         path = run.directory / ADVICE_SCENARIO_NAME
         return shlex.quote(str(path)) if report.is_saved else ""
-    assignments = expand_assignments(
-        run.run_config.settings, (item for change in attempt.changes for item in change.assignments)
-    )
+    assignments = _list_assignments(run, attempt)
     if len(assignments) > _MAX_LINE_COUNT and report.is_saved:
         return shlex.join(["--settings", str(run.directory / ADVICE_NAME)])
-    return shlex.join(word for assignment in assignments for word in ("--set", assignment))
+    return _format_set_options(assignments)
 
 
 def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> str:
@@ -95,6 +102,9 @@ def _describe_attempts(run: FinishedRun, report: RemedyReport, baseline: Attempt
     if not (best := report.best):
         yield "None of the replayed changes helps."
     else:
+        if attempt := report.best_settings:
+            yield describe_attempt("Best without a change to the plan", attempt)
+            yield f"Its settings: {_format_set_options(_list_assignments(run, attempt))}"
         yield describe_attempt("Best", best)
         if options := format_options(run, report):
             subject = "options for lighttime run"
@@ -106,8 +116,6 @@ def _describe_attempts(run: FinishedRun, report: RemedyReport, baseline: Attempt
         if best.needs_scenario and report.is_saved:
             path = run.directory / ADVICE_SCENARIO_NAME / REQUEST_NAME
             yield f"The same as changes to your files: {path}"
-        if report.best_settings:
-            yield describe_attempt("Best without a change to the plan", report.best_settings)
         if not report.is_minimal:
             yield "The budget ended before the advice was reduced, so it may have needless parts."
     stated = [item for item in (best, report.best_settings) if item]
