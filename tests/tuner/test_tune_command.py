@@ -1,4 +1,5 @@
 import json
+import re
 import signal
 
 import pytest
@@ -42,7 +43,9 @@ def test_tuned_settings_are_confirmed_and_the_run_teaches_the_delay(tmp_path, ru
     confirmation = json.loads((directory / "tuning.json").read_text())["confirmation"]
     assert confirmation["summary"]["digest"] == summary.digest
     assert confirmation["run_directory"] == str(directory / "confirmation")
-    assert "Confirming on" not in run_tune("--jobs", 1)
+    output = run_tune("--jobs", 1)
+    assert "Confirming on" not in output
+    assert re.search(r"after ([1-9]\d+) replays \(\1 read from trials.jsonl\)", output)
     output = run_tune("--plan-only", "--from-run", confirmation["run_directory"])
     assert "the light time is 20 s, planned 10 s" in output
     assert not (directory / "confirmation").exists()
