@@ -178,8 +178,8 @@ class RemedySearch:
                 for sample, outcome in zip(failed_samples, outcomes, strict=True)
                 if outcome and is_cured(steps[-1], [outcome])
             ]
-            incurable_count = len(failed_samples) - len(curable)
-            if incurable_count * SAMPLES_PER_TOLERATED_FAILURE > len(remedy.validation.samples):
+            tolerated_count = remedy.validation.finished_count // SAMPLES_PER_TOLERATED_FAILURE
+            if len(failed_samples) - len(curable) > max(1, tolerated_count):
                 break
             samples = curable + remedy.samples
             cures = _Requirement(self.losses, settings, samples).bisect_steps({kind: steps})
@@ -197,7 +197,7 @@ class RemedySearch:
     ) -> Iterator[Remedy]:
         """Yield a remedy of each kind for `samples`, then replacements for those that failed.
 
-        Kinds are combined if only deferral suffices alone.
+        Kinds are combined if only deferral suffices alone, or if all fail validation.
         """
         series = _list_steps(self.list_series([*failures.values()]))
         combined = {COMBINED_KIND: series.pop(COMBINED_KIND)} if COMBINED_KIND in series else {}
@@ -209,6 +209,11 @@ class RemedySearch:
         for kind, changes in cures.items():
             remedies.append(self._reduce_and_validate(kind, changes, samples, 0))
             yield replace(remedies[-1], is_fitted_to_required=is_required)
-        for remedy in remedies:
-            if remedy.validation.has_failed and (larger := self._enlarge_remedy(remedy, failures)):
+        failed = [remedy for remedy in remedies if remedy.validation.has_failed]
+        for remedy in failed:
+            if larger := self._enlarge_remedy(remedy, failures):
+                remedies.append(larger)
                 yield larger
+        if failed and failed == remedies and COMBINED_KIND not in cures:
+            remedy = replace(failed[0], name=COMBINED_KIND)
+            yield from filter(None, [self._enlarge_remedy(remedy, failures)])
