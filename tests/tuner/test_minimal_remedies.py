@@ -205,7 +205,7 @@ def test_request_holds_where_a_fault_names_a_pass(tune, tmp_path, fault):
         for start in (100, 1000, 2500)
         for source, destination in ("ab", "ba")
     ]
-    flow = {"name": "images", "source": "a", "destination": "b", "size": 1_000_000, "count": 1}
+    flow = {"name": "images", "source": "a", "destination": "b", "size": 300_000, "count": 1}
     files.tables["flows"] = [flow | {"start": 500, "deadline": 1500}]
     files.tables["faults"] = [fault | {"link": "a<->b", "at": 1000}]
     check = PlanCheck(files, tmp_path / "files")

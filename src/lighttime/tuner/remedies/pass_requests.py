@@ -4,6 +4,7 @@ import math
 from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import cache, partial
 from typing import Final
 
 import numpy as np
@@ -46,6 +47,7 @@ class PassRequests:
         self, scenario: Scenario, plan: Plan, outcomes: list[Outcome], binding_links: Sequence[int]
     ) -> None:
         self._scenario, self._plan = scenario, plan
+        self._list_pair_links = cache(partial(list_link_pair, plan))
         self._link_names = list_link_names(plan)
         self._passes = passes = find_passes(plan.get_scheduled_plan().contacts)
         is_first = np.diff(passes.link, prepend=-1) > 0
@@ -97,7 +99,7 @@ class PassRequests:
         """Yield the passes between the same nodes at the time of `row`, or else a delay away."""
         passes = self._passes
         start, end, delay = passes.start.item(row), passes.end.item(row), passes.delay.item(row)
-        for link in list_link_pair(self._plan, passes.link.item(row)):
+        for link in self._list_pair_links(passes.link.item(row)):
             yield from (
                 self._find_rows(link, start, end)
                 or self._find_rows(link, start - delay, end + delay)[:1]
@@ -194,7 +196,7 @@ class PassRequests:
         """
         return any(
             start <= contact.end and contact.start <= end
-            for link in list_link_pair(self._plan, contact.link)
+            for link in self._list_pair_links(contact.link)
             for start, end in self._pass_outages.get(link, ())
         )
 
