@@ -7,11 +7,12 @@ import numpy as np
 
 from lighttime.analysis.audit.streams import format_stream
 from lighttime.analysis.explain.advice import Advice
-from lighttime.analysis.explain.failure import UndeliveredBundle
-from lighttime.analysis.explain.fault_replays import DEFAULT_REPLAY_SECONDS
+from lighttime.analysis.explain.attribution import DEFAULT_REPLAY_SECONDS
+from lighttime.analysis.explain.causes import describe_cause
+from lighttime.analysis.explain.diagnosis import FailureClassifier
+from lighttime.analysis.explain.failure import MissedBundle
 from lighttime.analysis.explain.history import Event, describe_state, list_events
 from lighttime.analysis.explain.paths import RECEIPT_COLUMNS, RECEIPT_KINDS, list_path_rows
-from lighttime.analysis.explain.tested_causes import ReplayClassifier
 from lighttime.analysis.explain.trace import (
     Record,
     filter_fragment,
@@ -48,14 +49,14 @@ class Explanation:
     events: list[ExplainedEvent]
     outcome: str  # a field of `summary.Outcomes`
     conclusion: str
-    cause: Advice | None  # None if the submission was delivered
+    cause: Advice | None  # None if the submission was delivered in time
     projected_arrival_ns: int | None = None  # only in a run that has not ended
 
     def format_text(self) -> str:
         rows = [(event.time, event.node, event.text) for event in self.events]
         lines = [self.conclusion]
         if self.cause:
-            lines += ["", f"Cause: {self.cause.title}"]
+            lines += ["", self.cause.format_heading()]
             lines += [f"  {line}" for line in self.cause.evidence]
         if self.cause and self.cause.remedies:
             lines += ["What to change:", *(f"  {line}" for line in self.cause.remedies)]
@@ -227,13 +228,18 @@ def explain_bundle(
         )
     outcome, last = find_outcome(records, offer)
     conclusion, offset = describe_outcome(run, records, offer, outcome, last)
-    advice = None
-    if outcome != Outcome.DELIVERED:
-        fields = (offer["size"], offer["created"], offer["lifetime"], offer["destination"])
+    advice, classifier = None, FailureClassifier(run)
+    fields = (offer["size"], offer["created"], offer["lifetime"], offer["destination"])
+    if outcome == Outcome.DELIVERED:
+        bundle = MissedBundle(stream, sequence, *fields, outcome, Cause.AT_DESTINATION, -1, -1)
+        delay = last["time"] - bundle.created - classifier.get_time_limit(bundle)
+        if delay > 0 and stream < len(run.plan.flows):
+            advice = describe_cause(classifier, bundle, replay_seconds)
+            conclusion += f" That is {describe_duration(delay)} after its deadline."
+    else:
         ending = (outcome, Cause(last["state"]), last["node"], last["peer"])
-        bundle = UndeliveredBundle(stream, sequence, *fields, *ending)
-        classifier = ReplayClassifier(run, replay_seconds)
-        advice = classifier.describe_failure(classifier.diagnose_bundle(bundle), bundle)
+        bundle = MissedBundle(stream, sequence, *fields, *ending)
+        advice = describe_cause(classifier, bundle, replay_seconds)
         missing = classifier.locate_missing_fragment(bundle)
         offset = missing.offset
         if missing.node != bundle.node:

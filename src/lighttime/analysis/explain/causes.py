@@ -1,41 +1,55 @@
-"""Ranks the causes of a run's undelivered bytes and wasted airtime."""
+"""Ranks the causes of a run's undelivered and late bytes, and of its wasted airtime."""
 
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Iterator
-from dataclasses import dataclass, field
-from functools import lru_cache
-from itertools import chain
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, replace
+from functools import partial
+from itertools import pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from lighttime.analysis.explain.advice import Advice, format_bundle
-from lighttime.analysis.explain.advisor import Advisor
+from lighttime.analysis.explain.attribution import (
+    DEFAULT_REPLAY_SECONDS,
+    Attribution,
+    ReplayCauses,
+    attribute_misses,
+)
 from lighttime.analysis.explain.diagnosis import FailureClassifier
-from lighttime.analysis.explain.failure import Diagnosis, Failure, UndeliveredBundle
-from lighttime.analysis.explain.fault_replays import DEFAULT_REPLAY_SECONDS
-from lighttime.analysis.explain.storage_advice import describe_full_relay
-from lighttime.analysis.explain.tested_causes import ReplayClassifier
-from lighttime.analysis.explain.undelivered import GROUP_COLUMNS, find_undelivered, select_bundle
+from lighttime.analysis.explain.evidence import (
+    describe_attribution,
+    describe_diagnosis,
+    format_storm_title,
+)
+from lighttime.analysis.explain.facts import describe_storage, describe_storm, is_store_full
+from lighttime.analysis.explain.failure import Diagnosis, Failure, MissedBundle
+from lighttime.analysis.explain.timers import find_timer_storms
+from lighttime.analysis.explain.undelivered import (
+    GROUP_COLUMNS,
+    find_missed,
+    select_bundle,
+    select_intervals,
+    select_submissions,
+)
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Outcome
-from lighttime.analysis.tables import Table, combine_columns, rank_values
+from lighttime.analysis.tables import (
+    Table,
+    combine_columns,
+    concatenate_tables,
+    rank_values,
+    sum_groups,
+)
 from lighttime.ledger import schema
 from lighttime.plan.model import FloatArray
 from lighttime.plan.units import describe_size, format_count
 
-# Submissions with equal `GROUP_COLUMNS` form a group, and the least severe groups are merged by
-# outcome, cause and priority. Groups are divided into strata, and the diagnosis of a stratum's
-# middle submission counts for all of the stratum.
+# The submissions that no replay explains are sampled. Those with equal `GROUP_COLUMNS` form a
+# group, and the least severe groups are merged by outcome, cause and priority. Groups are divided
+# into strata, and the diagnosis of a stratum's middle submission counts for all of the stratum.
 _MAX_GROUP_COUNT: Final = 200
 _MAX_SAMPLE_COUNT: Final = 1000
-
-
-class Sample(NamedTuple):
-    diagnosis: Diagnosis
-    bundle: UndeliveredBundle
-    counts: Counter[int]  # the submissions of its stratum, by stream
-    size: int  # their bytes
 
 
 @dataclass(frozen=True)
@@ -47,24 +61,17 @@ class Finding:
     counts: Counter[int] = field(default_factory=Counter)  # undelivered submissions by stream
     late_size: int = 0  # bytes delivered after their deadline
     late_counts: Counter[int] = field(default_factory=Counter)  # late submissions by stream
+    attribution: Attribution | None = None  # the replays that show the cause, if it needs any
 
 
-def _sample_group(classifier: FailureClassifier, ranges: Table, max_count: int) -> Iterator[Sample]:
-    """Diagnose the middle submission of each stratum of `ranges`."""
-    offsets = np.append(0, ranges.count.cumsum())
-    edges = np.unique(np.linspace(0, offsets[-1], max_count + 1).round().astype(np.int64))
-    cumulative_sizes = np.append(0, (ranges.count * ranges.size).cumsum())
-    sizes = np.diff(np.interp(edges, offsets, cumulative_sizes).round())
-    for start, end, size in zip(edges, edges[1:], sizes, strict=False):
-        rows = np.arange(offsets.searchsorted(start, "right") - 1, offsets.searchsorted(end))
-        overlaps = offsets[rows + 1].clip(max=end) - offsets[rows].clip(start)
-        counts: Counter[int] = Counter()
-        for stream, count in zip(ranges.stream[rows].tolist(), overlaps.tolist(), strict=True):
-            counts[stream] += count
-        position = (start + end) // 2
-        row = offsets.searchsorted(position, "right") - 1
-        bundle = select_bundle(ranges, int(row), int(position - offsets[row]))
-        yield Sample(classifier.diagnose_bundle(bundle), bundle, counts, int(size))
+class _Group(NamedTuple):
+    """The submissions of one cause. `describe` takes one of them."""
+
+    diagnosis: Diagnosis
+    ranges: Table
+    example: MissedBundle
+    describe: Callable[[MissedBundle], Advice]
+    attribution: Attribution | None = None
 
 
 def _compute_severities(run: FinishedRun, ranges: Table) -> FloatArray:
@@ -75,10 +82,8 @@ def _compute_severities(run: FinishedRun, ranges: Table) -> FloatArray:
     return np.asarray(ranges.count * ranges.size / max(1, run.summary.bytes.offered) + flow_shares)
 
 
-def _sample_undelivered(classifier: FailureClassifier) -> Iterator[tuple[Sample, float]]:
-    """Yield each sample with the severity of its stratum."""
-    ranges = find_undelivered(classifier.run)
-    severities = _compute_severities(classifier.run, ranges)
+def _list_strata(run: FinishedRun, ranges: Table) -> Iterator[Table]:
+    severities = _compute_severities(run, ranges)
     groups, _ = rank_values(combine_columns(ranges.get_columns(GROUP_COLUMNS)))
     ranks = (-np.bincount(groups, severities)).argsort(kind="stable").argsort()
     columns = ranges.get_columns(("outcome", "cause", "priority"))
@@ -87,93 +92,140 @@ def _sample_undelivered(classifier: FailureClassifier) -> Iterator[tuple[Sample,
     for group, weight in enumerate(weights):
         members = ranges[groups == group]
         max_count = 1 + int(weight / weights.sum() * _MAX_SAMPLE_COUNT)
-        bundle_weight = weight / members.count.sum()
-        for sample in _sample_group(classifier, members, max_count):
-            yield sample, bundle_weight * sample.counts.total()
+        edges = np.linspace(0, members.count.sum(), max_count + 1).round().astype(np.int64)
+        for start, end in pairwise(np.unique(edges).tolist()):
+            yield select_intervals(members, np.array([start]), np.array([end]))
 
 
-@lru_cache(maxsize=1)
-def diagnose_run(
-    run: FinishedRun, replay_seconds: float = DEFAULT_REPLAY_SECONDS
-) -> tuple[ReplayClassifier, list[list[Sample]]]:
-    """Return samples of the undelivered submissions, grouped by cause, most severe first."""
-    classifier = ReplayClassifier(run, replay_seconds)
-    groups: dict[Hashable, list[Sample]] = defaultdict(list)
-    severities: dict[Hashable, float] = defaultdict(float)
-    for sample, severity in _sample_undelivered(classifier):
-        diagnosis = sample.diagnosis
-        kind = diagnosis.shortfall.kind if diagnosis.shortfall else None
-        key = (diagnosis.failure, diagnosis.node, diagnosis.peer, kind)
-        groups[key].append(sample)
-        severities[key] += severity
-    return classifier, [groups[key] for key in sorted(groups, key=lambda key: -severities[key])]
+def _select_middle_bundle(ranges: Table) -> MissedBundle:
+    middle = int(ranges.count.sum()) // 2
+    return select_bundle(select_submissions(ranges, np.array([middle])), 0, 0)
 
 
-def _count_bundles(samples: Iterable[Sample]) -> Counter[int]:
-    counts: Counter[int] = Counter()
-    for sample in samples:
-        counts.update(sample.counts)
-    return counts
+def _list_groups(classifier: FailureClassifier, causes: ReplayCauses) -> Iterator[_Group]:
+    run, remaining = classifier.run, find_missed(classifier.run)
+    for item in causes.attributions:
+        examples = np.setdiff1d(item.submissions, item.substituted)
+        examples = select_submissions(remaining, examples if len(examples) else item.submissions)
+        yield _Group(
+            item.undos[0].diagnosis,
+            select_submissions(remaining, item.submissions),
+            _select_middle_bundle(examples),
+            partial(describe_attribution, classifier, causes, item),
+            item,
+        )
+    if causes.attributions:
+        attributed = np.concatenate([item.submissions for item in causes.attributions])
+        indexes = np.setdiff1d(np.arange(remaining.count.sum()), attributed)
+        remaining = select_submissions(remaining, indexes)
+    strata: dict[Diagnosis, list[Table]] = defaultdict(list)
+    for stratum in _list_strata(run, remaining) if len(remaining) else ():
+        strata[classifier.diagnose_bundle(_select_middle_bundle(stratum))].append(stratum)
+    for diagnosis, tables in strata.items():
+        yield _Group(
+            diagnosis,
+            concatenate_tables(tables, remaining.column_names),
+            _select_middle_bundle(tables[len(tables) // 2]),
+            partial(describe_diagnosis, classifier, causes, diagnosis),
+        )
 
 
-def _sum_sizes(samples: Iterable[Sample]) -> Counter[Outcome]:
-    sizes: Counter[Outcome] = Counter()
-    for _, bundle, _, size in samples:
-        is_pending = bundle.outcome == Outcome.REPORT_PENDING
-        sizes[Outcome.EXPIRED if is_pending else bundle.outcome] += size
-    return sizes
+def _count_bundles(ranges: Table) -> Counter[int]:
+    streams, ranks = np.unique(ranges.stream, return_inverse=True)
+    counts = sum_groups(ranks, ranges.count, len(streams))
+    return Counter(dict(zip(streams.tolist(), counts.tolist(), strict=True)))
 
 
-def _merge_minor_causes(run: FinishedRun, groups: list[list[Sample]]) -> Finding:
+def _create_finding(run: FinishedRun, group: _Group, advice: Advice) -> Finding:
+    ranges = group.ranges
+    is_pending = ranges.outcome == Outcome.REPORT_PENDING.value
+    outcomes = np.where(is_pending, Outcome.EXPIRED.value, ranges.outcome)
+    totals = sum_groups(outcomes, ranges.count * ranges.size, len(Outcome)).tolist()
+    sizes = Counter({outcome: size for outcome, size in zip(Outcome, totals, strict=True) if size})
+    late_size, is_late = sizes.pop(Outcome.DELIVERED, 0), outcomes == Outcome.DELIVERED.value
+    return Finding(
+        group.diagnosis,
+        advice,
+        sizes,
+        format_bundle(run.plan, group.example),
+        _count_bundles(ranges[~is_late]),
+        late_size,
+        _count_bundles(ranges[is_late]),
+        group.attribution,
+    )
+
+
+def _merge_minor_causes(run: FinishedRun, groups: list[_Group]) -> Finding:
     """Total `groups` by kind of failure; the diagnosis and the example are the first group's."""
-    kinds = [group[0][0].failure for group in groups]
+    kinds = [group.diagnosis.failure for group in groups]
     sizes: Counter[Failure] = Counter()
     for kind, group in zip(kinds, groups, strict=True):
-        sizes[kind] += _sum_sizes(group).total()
+        sizes[kind] += int(group.ranges.count @ group.ranges.size)
     evidence = [
         f"{kind.value}: {describe_size(size)} in {format_count(kinds.count(kind), 'location')}."
         for kind, size in sizes.most_common()
     ]
-    advice = Advice(format_count(len(groups), "smaller cause"), evidence, [])
-    return _create_finding(run, advice, groups[0][0], [*chain(*groups)])
-
-
-def _create_finding(
-    run: FinishedRun, advice: Advice, example: Sample, samples: list[Sample]
-) -> Finding:
-    bundle_id = format_bundle(run.plan, example.bundle)
-    return Finding(
-        example.diagnosis, advice, _sum_sizes(samples), bundle_id, _count_bundles(samples)
+    ranges = concatenate_tables([group.ranges for group in groups], groups[0].ranges.column_names)
+    merged = groups[0]._replace(ranges=ranges, attribution=None)
+    return _create_finding(
+        run, merged, Advice(format_count(len(groups), "smaller group"), evidence)
     )
+
+
+def _list_observations(run: FinishedRun, diagnoses: list[Diagnosis]) -> Iterator[Finding]:
+    """Yield a timer storm and a full relay that the ledger shows, unless they are causes."""
+    failures = {diagnosis.failure for diagnosis in diagnoses}
+    if Failure.TIMER_STORM not in failures and (storms := find_timer_storms(run)):
+        evidence = describe_storm(run, next(iter(storms.values())))
+        yield Finding(Diagnosis(Failure.TIMER_STORM), Advice(format_storm_title(run), evidence))
+    full_relays = (
+        node
+        for node in range(len(run.plan.nodes))
+        if is_store_full(run, node) and (run.read_records(schema.FORWARD, node).depth > 1).any()
+    )
+    if Failure.RELAY_OVERFLOW not in failures and (relay := next(full_relays, None)) is not None:
+        advice = Advice(f"{run.get_name(relay)} was full", describe_storage(run, relay))
+        yield Finding(Diagnosis(Failure.RELAY_OVERFLOW, relay), advice)
 
 
 def list_findings(
     run: FinishedRun, max_count: int, replay_seconds: float = DEFAULT_REPLAY_SECONDS
 ) -> list[Finding]:
-    """Return the `max_count` worst causes, the rest as one, then failures that cost no bundle."""
+    """Return the `max_count` worst causes, the rest as one, then observations without bundles."""
     if not run.summary.has_passed:  # the records are not reliable enough to name a cause
         return []
-    classifier, ranked = diagnose_run(run, replay_seconds)
-    findings = []
-    for group in ranked[:max_count]:
-        example = group[len(group) // 2]
-        advice = classifier.describe_failure(example.diagnosis, example.bundle)
-        findings.append(_create_finding(run, advice, example, group))
-    if ranked[max_count:]:
-        findings.append(_merge_minor_causes(run, ranked[max_count:]))
-
-    failures = {group[0].diagnosis.failure for group in ranked}
-    if classifier.storms and Failure.TIMER_STORM not in failures:
-        findings.append(
-            Finding(Diagnosis(Failure.TIMER_STORM, -1), Advisor(classifier).describe_storms())
-        )
-    full_relays = (
-        node
-        for node, summary in enumerate(run.summary.nodes)
-        if summary.peak_storage_bytes >= classifier.compute_full_level(node)
-        and (run.read_records(schema.FORWARD, node).depth > 1).any()
+    groups = sorted(
+        _list_groups(FailureClassifier(run), attribute_misses(run, replay_seconds)),
+        key=lambda group: -_compute_severities(run, group.ranges).sum(),
     )
-    if Failure.RELAY_OVERFLOW not in failures and (relay := next(full_relays, None)) is not None:
-        advice = describe_full_relay(classifier, relay)
-        findings.append(Finding(Diagnosis(Failure.RELAY_OVERFLOW, relay), advice))
-    return findings
+    findings = [
+        _create_finding(run, group, group.describe(group.example)) for group in groups[:max_count]
+    ]
+    if groups[max_count:]:
+        findings.append(_merge_minor_causes(run, groups[max_count:]))
+    return [*findings, *_list_observations(run, [group.diagnosis for group in groups])]
+
+
+def describe_cause(
+    classifier: FailureClassifier, bundle: MissedBundle, replay_seconds: float
+) -> Advice:
+    """Describe the cause of one undelivered or late submission."""
+    run = classifier.run
+    causes = attribute_misses(run, replay_seconds)
+    if causes.attributions:
+        ranges = find_missed(run)
+        preceding_counts = np.where(
+            ranges.stream == bundle.stream,
+            (bundle.sequence - ranges.first).clip(0, ranges.count),
+            ranges.count * (ranges.stream < bundle.stream),
+        )
+        index = preceding_counts.sum()
+    for item in causes.attributions:
+        if index in item.submissions:
+            advice = describe_attribution(classifier, causes, item, bundle)
+            line = (
+                f"That replay recovers other bundles in the place of "
+                f"{format_bundle(run.plan, bundle)}, which arrives once earlier causes are undone too."
+            )
+            return replace(advice, evidence=advice.evidence + [line] * (index in item.substituted))
+    return describe_diagnosis(classifier, causes, classifier.diagnose_bundle(bundle), bundle)

@@ -4,10 +4,8 @@ The custodian in the summary may hold a stale copy, whose custody signal never c
 fragment that did arrive.
 """
 
-from functools import partial
 from typing import NamedTuple
 
-from lighttime.analysis.explain.decisions import list_decisions, measure_decisions
 from lighttime.analysis.explain.trace import get_source
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.tables import Table
@@ -31,7 +29,6 @@ class RecordSelector:
     def __init__(self, run: FinishedRun) -> None:
         self._run = run
         self._streams: dict[tuple[int, int, int], Table] = {}
-        self._decisions: dict[tuple[int, int], Table] = {}
 
     def select_stream(self, kind: int, node: int, stream: int) -> Table:
         if (kind, node, stream) not in self._streams:
@@ -43,16 +40,6 @@ class RecordSelector:
         records = self.select_stream(kind, node, stream)
         index = sequence - records.first
         return records[(index >= 0) & (index < records.count)]
-
-    def select_decisions(self, node: int, stream: int, sequence: int) -> Table:
-        select_kind = partial(self.select_submission, node=node, stream=stream, sequence=sequence)
-        return list_decisions(self._run, node, select_kind, sequence)
-
-    def measure_stream_decisions(self, node: int, stream: int) -> Table:
-        if (node, stream) not in self._decisions:
-            select_kind = partial(self.select_stream, node=node, stream=stream)
-            self._decisions[node, stream] = measure_decisions(self._run, node, select_kind)
-        return self._decisions[node, stream]
 
     def list_missing_fragments(
         self, stream: int, sequence: int, destination: int, expiry: int

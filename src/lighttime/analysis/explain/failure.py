@@ -4,33 +4,47 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import NamedTuple
 
-from lighttime.analysis.explain.shortfalls import Shortfall
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
 
 
 class Failure(Enum):
-    RELAY_OVERFLOW = "Next hop's storage full"
-    TIMER_STORM = "Timer storm"
-    SHORT_CONTACT = "Short, interrupted or lost contact"
-    SHORTFALL = "Less capacity than planned"
-    SEGMENT_LOSS = "Segment loss"
+    # Shown by a replay
+    RELAY_OVERFLOW = "Relay overflow"
+    DESTINATION_FULL = "Destination storage full"
     SOURCE_FULL = "Source storage full"
+    STORAGE_LIMIT = "Storage limit"
+    DEADLOCK = "Storage deadlock"
+    TIMER_STORM = "Timer storm"
+    OUTAGE = "Short, interrupted or lost contact"
+    REDUCED_RATE = "Reduced rate"
+    CHANGED_DELAY = "Light time other than planned"
+    SEGMENT_LOSS = "Segment loss"
     NODE_DOWN = "Node down"
     OUTDATED_PLAN = "Outdated plan"
+    PLAN_UPDATE = "Plan update"
+    SETTING = "Setting"
+    ROUTING = "Routing"
+    LINK_CHOICE = "Link choice"
+    NO_CAPACITY = "Insufficient contact capacity"
+    # Shown by a bound or by the ledger
     UNREACHABLE = "No planned route"
     SHORT_LIFETIME = "Lifetime shorter than any route"
-    NO_CAPACITY = "Insufficient contact capacity"
-    UNCONFIRMED = "Unconfirmed transfer"
-    ROUTING_LOOP = "Routing loop"
+    SHORT_DEADLINE = "Deadline shorter than any route"
+    EXPIRED_BACKLOG = "Backlog that had expired"
+    OVERSIZED = "Submission larger than a store"
     NOT_RECEIVED = "Not handed to the application"
     CORRUPT = "Corrupt payload"
     STOPPED = "Run stopped"
     UNACCOUNTED = "Unaccounted for"
+    UNEXPLAINED = "No cause shown"
 
 
 @dataclass(frozen=True)
-class UndeliveredBundle:
-    """One submission; `node` is its last custodian and `peer` its next hop there, or -1."""
+class MissedBundle:
+    """An undelivered or late submission.
+
+    `node` is its last custodian and `peer` its next hop there; either can be -1.
+    """
 
     stream: int
     sequence: int
@@ -48,20 +62,18 @@ class UndeliveredBundle:
     def expiry(self) -> int:
         return self.created + self.lifetime
 
+    @property
+    def is_late(self) -> bool:
+        return self.outcome == Outcome.DELIVERED
+
 
 @dataclass(frozen=True)
 class Diagnosis:
-    """`failure` at `node`, or on its hop to `peer`, during `start:end`."""
+    """`failure` at `node`, or on its hop to `peer`."""
 
     failure: Failure
-    node: int
+    node: int = -1
     peer: int = -1
-    start: int = 0
-    end: int = 0
-    shortfall: Shortfall | None = None
-    waiting_node: int = -1  # the custodian, if that is before `node` on the path
-    full_relay: int = -1  # a second cause: the bundle was also held back by this node's storage
-    replayed_bundle: UndeliveredBundle | None = None  # its subject, if that is in a replay
 
 
 class Visit(NamedTuple):

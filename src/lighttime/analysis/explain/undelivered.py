@@ -1,4 +1,4 @@
-"""Lists the submissions that were not delivered, as the audit classifies them."""
+"""Lists the submissions that were undelivered or late, as the audit classifies them."""
 
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
@@ -13,13 +13,15 @@ from lighttime.analysis.audit.sections import Section
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.streams import FlowTable, format_stream
 from lighttime.analysis.audit.submissions import check_submissions
-from lighttime.analysis.explain.failure import UndeliveredBundle
+from lighttime.analysis.explain.failure import MissedBundle
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.metrics.outcomes import Cause, Outcome
+from lighttime.analysis.metrics.outcomes import Cause, Outcome, count_late
 from lighttime.analysis.summary import CAUSE_DESCRIPTIONS
-from lighttime.analysis.tables import Table, sort_table
+from lighttime.analysis.tables import Table, expand_ranges, sort_table
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.ledger import schema
+from lighttime.plan.constants import NEVER
+from lighttime.plan.model import IntArray
 from lighttime.plan.units import describe_size
 
 _OUTCOME_KINDS: Final = (
@@ -76,18 +78,53 @@ def classify_submissions(run: FinishedRun, streams: list[int]) -> Table:
     return sort_table(ranges, "stream", "first").select_columns(*_COLUMNS)
 
 
-@lru_cache(maxsize=2)  # a run and its replay
+@lru_cache(maxsize=1)
+def find_missed(run: FinishedRun) -> Table:
+    """Return the rows of `classify_submissions` that were not delivered, or were delivered late."""
+    flows = [
+        flow
+        for flow in run.summary.flows
+        if flow.late or flow.bundles.delivered < flow.bundles.offered
+    ]
+    ranges = classify_submissions(run, [stream for flow in flows for stream in flow.streams])
+    planned = FlowTable(run.plan).find_submissions(ranges.stream, ranges.first)
+    late_counts = count_late(ranges, np.where(planned.is_found, planned.deadline, NEVER))
+    is_delivered = ranges.outcome == Outcome.DELIVERED.value
+    ranges.set_columns(count=np.where(is_delivered, late_counts, ranges.count))
+    return ranges[ranges.count > 0].select_columns(*_COLUMNS)
+
+
 def find_undelivered(run: FinishedRun) -> Table:
     """Return the rows of `classify_submissions` that were not delivered."""
-    flows = [flow for flow in run.summary.flows if flow.bundles.delivered < flow.bundles.offered]
-    ranges = classify_submissions(run, [stream for flow in flows for stream in flow.streams])
+    ranges = find_missed(run)
     return ranges[ranges.outcome != Outcome.DELIVERED.value].select_columns(*_COLUMNS)
 
 
-def select_bundle(ranges: Table, row: int, index: int) -> UndeliveredBundle:
+def select_intervals(ranges: Table, starts: IntArray, ends: IntArray) -> Table:
+    """Return the ranges of the submissions `starts:ends`, which are counted through `ranges`."""
+    offsets = np.append(0, ranges.count.cumsum())
+    first_rows = offsets.searchsorted(starts, "right") - 1
+    intervals, rows = expand_ranges(first_rows, offsets.searchsorted(ends) - first_rows)
+    first = np.maximum(starts[intervals], offsets[rows])
+    selected = ranges[rows].select_columns(*_COLUMNS)
+    selected.set_columns(
+        first=selected.first + first - offsets[rows],
+        created=selected.created + (first - offsets[rows]) * selected.interval,
+        count=np.minimum(ends[intervals], offsets[rows + 1]) - first,
+    )
+    return selected
+
+
+def select_submissions(ranges: Table, indexes: IntArray) -> Table:
+    """Return the ranges of the submissions at the ascending `indexes`, counted likewise."""
+    is_start = np.diff(indexes, prepend=-2) > 1
+    return select_intervals(ranges, indexes[is_start], indexes[np.roll(is_start, -1)] + 1)
+
+
+def select_bundle(ranges: Table, row: int, index: int) -> MissedBundle:
     """Return submission `index` of the range `row`."""
     values = {name: int(getattr(ranges, name)[row]) for name in _BUNDLE_COLUMNS}
-    return UndeliveredBundle(
+    return MissedBundle(
         sequence=values.pop("first") + index,
         created=values.pop("created") + index * values.pop("interval"),
         outcome=Outcome(values.pop("outcome")),

@@ -1,0 +1,349 @@
+"""Attributes a run's missed submissions to the causes whose removal recovers them.
+
+Candidates are undone cumulatively, a stage at a time. A stage that recovers anything is bisected
+down to single locations, and each of those is then tested without the others. When the budget ends,
+every result so far still has its replays (journal/shown-causes.md).
+"""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
+from functools import lru_cache
+from itertools import chain, groupby
+from typing import Final
+
+import numpy as np
+
+from lighttime.analysis.explain.candidates import Candidates, Mode, Stage
+from lighttime.analysis.explain.counterfactuals import Undo
+from lighttime.analysis.explain.diagnosis import FailureClassifier
+from lighttime.analysis.explain.replays import Replayer, ReplayResult
+from lighttime.analysis.explain.undelivered import find_missed, select_submissions
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.tables import BoolArray, Table
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import IntArray
+from lighttime.solvers.capacity import CapacityBound
+
+DEFAULT_REPLAY_SECONDS: Final = 60
+_MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
+_MAX_SUBMISSION_COUNT: Final = 5_000_000  # each takes about 100 B during a replay
+_MAX_CHOICE_COUNT: Final = 3
+# The bound ignores headers and repairs. Routing is tested before capacity unless the bound, less
+# this share, explains the remaining misses.
+_OVERHEAD_SHARE: Final = 0.05
+
+Undos = tuple[Undo, ...]
+
+
+@dataclass(frozen=True)
+class Attribution:
+    """A replay with `context` and `undos` gains `submissions` over one with only `context`."""
+
+    undos: Undos
+    context: Undos
+    submissions: IntArray  # indexes, counted through `find_missed`
+    size: int
+    solo_size: int | None = None  # the gain without `context`, if it was measured
+    # Those of `submissions` in whose place that replay delivers others of equal priority.
+    substituted: IntArray = field(default_factory=lambda: np.empty(0, np.int64))
+
+    @property
+    def location_count(self) -> int:
+        return len({undo.location for undo in self.undos})
+
+
+@dataclass(frozen=True)
+class ReplayCauses:
+    attributions: list[Attribution] = field(default_factory=list)
+    limitation: str = ""  # why the search was skipped or cut short
+    bound: CapacityBound | None = None  # with unlimited storage and no faults, if it was needed
+    seconds: float = 0  # of wall time
+
+
+def _group_locations(undos: list[Undo] | Undos) -> list[Undos]:
+    return [tuple(group) for _, group in groupby(undos, lambda undo: undo.location)]
+
+
+@dataclass
+class _Series:
+    """The replays of one stage, by the number of its `locations` that they undo."""
+
+    context: Undos
+    locations: list[Undos]
+    results: dict[int, ReplayResult]
+
+    def list_undos(self, start: int, end: int) -> Undos:
+        return tuple(chain(*self.locations[start:end]))
+
+
+@dataclass(frozen=True)
+class _Step:
+    series: _Series
+    start: int
+    end: int
+    attribution: Attribution
+
+
+def _find_unroutable(classifier: FailureClassifier, ranges: Table) -> BoolArray:
+    """Return which submissions of `ranges` no plan can deliver in time.
+
+    The earliest arrival never decreases with the time of submission, so bisection decides them all.
+    """
+    plan = classifier.run.plan
+    tables = {id(item): item for item in (plan.contacts, classifier.original_contacts)}.values()
+    parts = []
+    for row in range(len(ranges)):
+        flow, stream = plan.flows[ranges.stream[row]], int(ranges.stream[row])
+        numbers = ranges.first[row] + np.arange(ranges.count[row])
+        limits = flow.get_deadlines if ranges.time[row] >= 0 else flow.get_lifetimes
+        times = flow.get_times(numbers)
+        due_times = np.minimum(times + limits(numbers), plan.end)
+        is_unroutable = np.zeros(len(numbers), bool)
+        pending = [(0, len(numbers))]
+        while pending:
+            start, end = pending.pop()
+            first, last = (
+                min(
+                    classifier.find_arrival(item, stream, flow.destination.node, at)
+                    for item in tables
+                )
+                for at in times[[start, end - 1]].tolist()
+            )
+            if first == last or first > due_times[start:end].max():
+                is_unroutable[start:end] = first > due_times[start:end]
+            elif last > due_times[start:end].min():
+                pending += [(start, (start + end) // 2), ((start + end) // 2, end)]
+        parts.append(is_unroutable)
+    return np.concatenate(parts)
+
+
+class _Search:
+    def __init__(self, replayer: Replayer, candidates: Candidates, is_open: BoolArray) -> None:
+        self._replayer, self._candidates = replayer, candidates
+        self._is_open = is_open  # per missed submission: whether any change could recover it
+        self._series: list[_Series] = []
+        self._context: Undos = ()
+        self._is_unattributed = is_open
+        self._steps: list[_Step] = []
+        self.attributions: list[Attribution] = []
+        self.bound: CapacityBound | None = None
+
+    def _select_recovered(
+        self, before: ReplayResult, after: ReplayResult, is_open: BoolArray, quotas: IntArray
+    ) -> IntArray:
+        """Return open submissions that `after` recovers, with at most `quotas` bytes per group."""
+        replayer = self._replayer
+        changes = after.is_recovered.astype(np.int64) - before.is_recovered
+        stream_gains = np.bincount(replayer.streams, changes)[replayer.streams]
+        indexes = np.flatnonzero(is_open & after.is_recovered)
+        indexes = indexes[np.lexsort((stream_gains[indexes] <= 0, before.is_recovered[indexes]))]
+        parts = []
+        for group, quota in enumerate(quotas):
+            members = indexes[replayer.groups[indexes] == group]
+            parts.append(members[replayer.sizes[members].cumsum() <= quota])
+        return np.sort(np.concatenate(parts))
+
+    def _attribute_gains(self) -> None:
+        """Give each step its net gain, as far as that lasts to the end of its stage."""
+        replayer, is_open = self._replayer, self._is_open.copy()
+        remaining = replayer.replay_undos(()).missed_sizes
+        self._steps = []
+        for series in self._series:
+            points = sorted(series.results)
+            for index, (start, end) in enumerate(zip(points, points[1:], strict=False), 1):
+                before, after = series.results[start], series.results[end]
+                lasting = np.max(
+                    [series.results[point].missed_sizes for point in points[index:]], 0
+                )
+                quotas = np.minimum(remaining, before.missed_sizes) - lasting
+                if not len(indexes := self._select_recovered(before, after, is_open, quotas)):
+                    continue
+                is_open[indexes] = False
+                sizes = replayer.sum_sizes(indexes)
+                remaining = remaining - sizes
+                context = series.context + series.list_undos(0, start)
+                item = Attribution(
+                    series.list_undos(start, end), context, indexes, int(sizes.sum())
+                )
+                self._steps.append(_Step(series, start, end, item))
+        self._is_unattributed = is_open
+        self.attributions = sorted(
+            (step.attribution for step in self._steps), key=lambda item: -item.size
+        )
+
+    def _count_open_bytes(self) -> int:
+        return int(self._replayer.sizes[self._is_unattributed].sum())
+
+    def _add_series(self, undos: list[Undo]) -> None:
+        locations, replay = _group_locations(undos), self._replayer.replay_undos
+        results = {0: replay(self._context), len(locations): replay([*self._context, *undos])}
+        self._series.append(_Series(self._context, locations, results))
+        self._context += tuple(undos)
+        self._attribute_gains()
+
+    def _measure_gain(self, undos: list[Undo]) -> int:
+        """Return the bytes that a series of `undos` would get, less those that it loses."""
+        replayer = self._replayer
+        before = replayer.replay_undos(self._context)
+        try:
+            after = replayer.replay_undos([*self._context, *undos])
+        except InputError:  # `run` would refuse these settings for this scenario
+            return 0
+        gains = before.missed_sizes - after.missed_sizes
+        indexes = self._select_recovered(before, after, self._is_unattributed, gains)
+        return int(replayer.sizes[indexes].sum() + gains.reshape(2, -1)[0].clip(max=0).sum())
+
+    def _test_stage(self, stage: Stage) -> bool:
+        """Return whether the stage, or one of its choices, is now undone."""
+        undos = [undo for undo in stage.undos if undo not in self._context]
+        if not undos:
+            return False
+        if stage.mode == Mode.REMOVAL:
+            self._add_series(undos)
+            return True
+        best, best_gain = [], 0
+        try:
+            for option in [[undo] for undo in undos] if stage.mode == Mode.CHOICE else [undos]:
+                if (
+                    best_gain < self._count_open_bytes()
+                    and (gain := self._measure_gain(option)) > best_gain
+                ):
+                    best, best_gain = option, gain
+        finally:  # the best choice so far stands if the budget ends
+            if best:
+                self._add_series(best)
+        return bool(best)
+
+    def _list_stages(self) -> Iterator[Stage]:
+        candidates, replayer = self._candidates, self._replayer
+        yield from candidates.list_first_stages()
+        yield candidates.list_changed_settings()
+        yield Stage(Mode.REMOVAL, [])  # the caller stops here if nothing remains
+        counts_lateness = bool(replayer.is_late[self._is_unattributed].any())
+        self.bound = bound = candidates.compute_link_bound([*self._context], counts_lateness)
+        is_overloaded = bound.max_load < 1 and bound.deliverable_bytes < bound.offered_bytes
+        excess = bound.offered_bytes - (1 - _OVERHEAD_SHARE) * bound.deliverable_bytes
+        excess -= replayer.sizes[~self._is_open].sum()
+        if not is_overloaded or excess < self._count_open_bytes():
+            for _ in range(_MAX_CHOICE_COUNT):
+                context = self._context
+                yield candidates.list_routing_choices()
+                if context == self._context:
+                    break
+        yield candidates.list_storage_limits()
+        if is_overloaded:
+            yield candidates.list_capacity_limits(bound)
+
+    def find_causes(self) -> None:
+        """Always continue with the most bytes: those of no stage yet, or of an unsplit step."""
+        stages = self._list_stages()
+        has_stages = True
+        while True:
+            steps = [step for step in self._steps if step.end - step.start > 1]
+            step = max(steps, key=lambda step: step.attribution.size, default=None)
+            if has_stages and self._count_open_bytes() > (step.attribution.size if step else 0):
+                has_stages = (stage := next(stages, None)) is not None
+                if stage is not None:
+                    self._test_stage(stage)
+            elif step:
+                series = step.series
+                point = (step.start + step.end) // 2 if step.start else 1  # the first is likeliest
+                undos = series.context + series.list_undos(0, point)
+                series.results[point] = self._replayer.replay_undos(undos)
+                self._attribute_gains()
+            else:
+                return
+
+    def _measure_step(self, item: Attribution) -> int:
+        """Return how many of the bytes of `item` its `undos` recover after its `context`."""
+        replayer = self._replayer
+        try:
+            before, after = map(replayer.replay_undos, (item.context, item.context + item.undos))
+        except InputError:
+            return 0
+        gains = before.missed_sizes - after.missed_sizes
+        return int(gains.clip(0, replayer.sum_sizes(item.submissions)).sum())
+
+    def _try_attribution(self, index: int, item: Attribution) -> bool:
+        """Replace attribution `index` by `item` if replays show that as well."""
+        if self._measure_step(item) < item.size:
+            return False
+        is_recovered = self._replayer.replay_undos(item.context + item.undos).is_recovered
+        substituted = item.submissions[~is_recovered[item.submissions]]
+        self.attributions[index] = replace(item, substituted=substituted)
+        return True
+
+    def _narrow_undos(self, index: int) -> None:
+        """Keep one half of the cause's outages or downtimes for as long as that suffices."""
+        while middle := len((item := self.attributions[index]).undos) // 2:
+            halves = item.undos[:middle], item.undos[middle:]
+            if not any(self._try_attribution(index, replace(item, undos=half)) for half in halves):
+                return
+
+    def _drop_context(self, index: int, locations: list[Undos]) -> None:
+        """Drop as many of `locations` from the context as are unnecessary."""
+        item, dropped = self.attributions[index], {*chain(*locations)}
+        context = tuple(undo for undo in item.context if undo not in dropped)
+        is_dropped = self._try_attribution(index, replace(item, context=context))
+        if not is_dropped and (middle := len(locations) // 2):
+            self._drop_context(index, locations[middle:])
+            self._drop_context(index, locations[:middle])
+
+    def reduce_causes(self) -> None:
+        for index, item in enumerate(self.attributions):
+            solo = replace(item, context=())
+            if not self._try_attribution(index, solo):
+                self.attributions[index] = replace(item, solo_size=self._measure_step(solo))
+        for index in range(len(self.attributions)):
+            self._narrow_undos(index)
+        for index, item in enumerate(self.attributions):
+            if item.context:
+                self._drop_context(index, _group_locations(item.context))
+
+
+def _find_limitation(run: FinishedRun, seconds: float) -> str:
+    summary = run.summary
+    if not summary.has_passed:
+        return "the audit failed"
+    if summary.is_stopped:
+        return "the run was stopped"
+    if seconds <= 0:
+        return "--budget is 0"
+    if summary.bundles.offered > _MAX_SUBMISSION_COUNT:
+        return f"the run has over {_MAX_SUBMISSION_COUNT:,} submissions"
+    if 2 * summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
+        return "the run is too large for --budget"
+    return ""
+
+
+@lru_cache(maxsize=1)
+def attribute_misses(run: FinishedRun, seconds: float) -> ReplayCauses:
+    """Return the causes that replays show within about `seconds` of wall time, largest first."""
+    start = time.monotonic()
+    if limitation := _find_limitation(run, seconds):
+        return ReplayCauses(limitation=limitation)
+    ranges = find_missed(run)
+    ranges = ranges[ranges.stream < len(run.plan.flows)]  # those of clients come last
+    classifier = FailureClassifier(run)
+    if not len(ranges) or not (is_open := ~_find_unroutable(classifier, ranges)).any():
+        return ReplayCauses()
+    replayer = Replayer(run, ranges, start + seconds - time.monotonic())
+    candidates = Candidates(classifier, select_submissions(ranges, np.flatnonzero(is_open)))
+    search = _Search(replayer, candidates, is_open)
+    try:
+        if replayer.reproduces_run():
+            search.find_causes()
+            with contextlib.suppress(TimeoutError):
+                search.reduce_causes()
+        else:
+            limitation = (
+                "a replay misses other bundles than the run, as it can after clients' traffic, an "
+                "unscripted restart or a change of version"
+            )
+    except TimeoutError:
+        limitation = "--budget ended first"
+    except Exception as error:  # a plugin can raise anything
+        limitation = f"a replay failed with {type(error).__name__}: {error}"
+    return ReplayCauses(search.attributions, limitation, search.bound, time.monotonic() - start)

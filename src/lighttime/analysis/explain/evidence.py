@@ -1,0 +1,406 @@
+"""The title and the evidence of each cause."""
+
+import shlex
+from collections.abc import Iterator, Sequence
+from typing import Final
+
+import numpy as np
+
+from lighttime.analysis.explain.advice import FACTS_PREFIX, Advice, format_bundle
+from lighttime.analysis.explain.attribution import Attribution, ReplayCauses
+from lighttime.analysis.explain.counterfactuals import RATE_FACTOR, STORAGE_FAILURES, Undo
+from lighttime.analysis.explain.diagnosis import FailureClassifier
+from lighttime.analysis.explain.facts import (
+    describe_storage,
+    describe_storm,
+    describe_wait,
+    measure_volume,
+)
+from lighttime.analysis.explain.failure import Diagnosis, Failure, MissedBundle
+from lighttime.analysis.explain.timers import find_timer_storms
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.formatting import format_percent, join_names
+from lighttime.ledger import schema
+from lighttime.plan.constants import SECOND
+from lighttime.plan.units import describe_duration, describe_size, format_count
+from lighttime.scenario.reachability import list_policies
+
+_MAX_LISTED_COUNT: Final = 3
+_NODE_TITLES: Final = {
+    Failure.RELAY_OVERFLOW: "Relay overflow at {}",
+    Failure.DESTINATION_FULL: "Destination storage full at {}",
+    Failure.SOURCE_FULL: "Source storage full at {}",
+    Failure.STORAGE_LIMIT: "Storage limit of {}",
+    Failure.NODE_DOWN: "{} was down",
+}
+
+
+def format_storm_title(run: FinishedRun) -> str:
+    storm, *others = find_timer_storms(run).values()
+    is_covered = storm.custody_timeout and storm.assumed_round_trip >= storm.actual_round_trip
+    suffix = f" and {format_count(len(others), 'other hop')}" if others else ""
+    title = "Spurious retransmissions" if is_covered else "Timer storm"
+    return f"{title} on {run.format_link(storm.link)}{suffix}"
+
+
+def _format_update_title(run: FinishedRun) -> str:
+    times = [run.format_time(revision.time) for revision in run.run_config.revisions[1:]]
+    return f"Plan update{'s' * (len(times) > 1)} at {join_names(times, _MAX_LISTED_COUNT)}"
+
+
+def _find_pass(run: FinishedRun, undo: Undo) -> tuple[int, int]:
+    """Return the planned pass that contains the outage `undo`."""
+    passes = run.passes
+    is_match = (passes.link == undo.links[0]) & (passes.start <= undo.start)
+    row = np.flatnonzero(is_match)[-1]
+    return passes.start.item(row), passes.end.item(row)
+
+
+def _describe_unplanned(run: FinishedRun, undo: Undo, start: int, end: int) -> list[str]:
+    hop, unplanned = (undo.diagnosis.node, undo.diagnosis.peer), run.run_config.unplanned
+    if unplanned is None:
+        return []
+    return [
+        f"The actual contact {run.format_interval(unplanned.start[row], unplanned.end[row])} lies "
+        "outside the plan, so nothing was sent in it."
+        for row in run.find_contacts(unplanned, hop, start, end)[:1]
+    ]
+
+
+def _format_outage_title(run: FinishedRun, undos: Sequence[Undo], is_moved: bool) -> str:
+    undo = undos[0]
+    if len(undos) > 1:
+        return f"Outages on {run.format_hop(undo.diagnosis.node, undo.diagnosis.peer)}"
+    start, end = _find_pass(run, undo)
+    kind = "Interrupted" if undo.end < end else "Short"
+    if (undo.start, undo.end) == (start, end):
+        kind = "Moved" if is_moved else "Lost"
+    return f"{kind} contact on {run.format_link(undo.links[0])}"
+
+
+def _list_uninformed_nodes(run: FinishedRun) -> list[str]:
+    """Return the nodes that routed bundles and lacked a plan update."""
+    return [
+        node.name
+        for index, node in enumerate(run.plan.nodes)
+        if len(run.run_config.list_revisions(index)) < len(run.run_config.revisions)
+        and len(run.read_records(schema.QUEUE, index))
+    ]
+
+
+def _format_title(run: FinishedRun, undos: Sequence[Undo], is_moved: bool = False) -> str:
+    """Return the title of `undos`, which have one location."""
+    undo = undos[0]
+    failure, node, peer = undo.diagnosis.failure, undo.diagnosis.node, undo.diagnosis.peer
+    if failure in _NODE_TITLES:
+        return _NODE_TITLES[failure].format(run.get_name(node))
+    match failure:
+        case Failure.DEADLOCK:
+            return f"Storage deadlock between {run.get_name(node)} and {run.get_name(peer)}"
+        case Failure.TIMER_STORM:
+            return format_storm_title(run)
+        case Failure.OUTAGE:
+            return _format_outage_title(run, undos, is_moved)
+        case Failure.OUTDATED_PLAN:
+            names = join_names(_list_uninformed_nodes(run), _MAX_LISTED_COUNT)
+            return f"Outdated plan at {names}" if names else "Outdated plan before its update"
+        case Failure.PLAN_UPDATE:
+            return _format_update_title(run)
+        case Failure.LINK_CHOICE:
+            return f"Link choice: the use of {run.format_link(undo.links[0])}"
+        case Failure.ROUTING if undo.assignments:
+            return "Routing and scheduling"
+        case Failure.ROUTING if undo.reset_key == "routing.algorithm":
+            return f"Routing by {run.run_config.settings.routing.algorithm}"
+        case Failure.ROUTING | Failure.SETTING:
+            return f"The setting of {undo.reset_key}"
+    return f"{failure.value} on {run.format_hop(node, peer)}"
+
+
+def _format_options(assignments: Sequence[str]) -> str:
+    return shlex.join(word for assignment in assignments for word in ("--set", assignment))
+
+
+def _describe_change(run: FinishedRun, undos: Sequence[Undo]) -> str:
+    """Describe, for use after "a replay with", the change of `undos`, which have one location."""
+    undo = undos[0]
+    failure, node, peer = undo.diagnosis.failure, undo.diagnosis.node, undo.diagnosis.peer
+    if undo.assignments:
+        return _format_options(undo.assignments)
+    if undo.reset_key:
+        return f"the default {undo.reset_key}"
+    if failure in STORAGE_FAILURES:
+        names = [run.get_name(item) for item in (node, peer) if item >= 0]
+        return _format_options([f"nodes.{name}.storage=unlimited" for name in names])
+    if failure == Failure.OUTDATED_PLAN:
+        return "the updated plan known to all nodes from the start"
+    if failure == Failure.PLAN_UPDATE:
+        return "no plan update"
+    count = f" ({len(undos):,} times)" if len(undos) > 1 else ""
+    at = "" if count else f" at {run.format_time(undo.start)}"
+    if failure == Failure.NODE_DOWN:
+        return f"no downtime of {run.get_name(node)}{at}{count}"
+    hop = run.format_hop(node, peer)
+    return {
+        Failure.OUTAGE: f"no outage on {hop}{at}{count}",
+        Failure.REDUCED_RATE: f"the planned rate on {hop}",
+        Failure.CHANGED_DELAY: f"the planned light time on {hop}",
+        Failure.SEGMENT_LOSS: f"no segment loss on {hop}",
+        Failure.LINK_CHOICE: f"no contacts on {run.format_link(undo.links[0])}",
+        Failure.NO_CAPACITY: f"{RATE_FACTOR:,} times the rate on {hop}",
+    }[failure]
+
+
+def _split_locations(undos: Sequence[Undo]) -> list[list[Undo]]:
+    locations: dict[object, list[Undo]] = {}
+    for undo in undos:
+        locations.setdefault(undo.location, []).append(undo)
+    return [*locations.values()]
+
+
+def _describe_changes(run: FinishedRun, undos: Sequence[Undo]) -> str:
+    return join_names(_describe_change(run, group) for group in _split_locations(undos))
+
+
+def _describe_outages(run: FinishedRun, undos: Sequence[Undo]) -> Iterator[str]:
+    for undo in sorted(undos, key=lambda undo: undo.start - undo.end)[:_MAX_LISTED_COUNT]:
+        window = _find_pass(run, undo)
+        ending = "did not take place"
+        if window != (undo.start, undo.end):
+            duration = describe_duration(undo.end - undo.start)
+            ending = f"was down for {duration}, {run.format_interval(undo.start, undo.end)}"
+        link = run.format_link(undo.links[0])
+        yield f"The contact on {link} planned {run.format_interval(*window)} {ending}."
+
+
+def _describe_next_contact(
+    classifier: FailureClassifier, undo: Undo, bundle: MissedBundle
+) -> Iterator[str]:
+    """State when the hop is next planned after the outage `undo`, if that ended its pass."""
+    run, hop = classifier.run, (undo.diagnosis.node, undo.diagnosis.peer)
+    if not (rows := run.find_contacts(run.passes, hop, undo.end, run.plan.end)):
+        yield "The plan has no later contact on this hop."
+    elif (start := run.passes.start.item(rows[0])) > undo.end:
+        verb = "is due by" if bundle.is_late else "lives until"
+        due_time = classifier.get_due_time(bundle)
+        example = f"; {format_bundle(run.plan, bundle)} {verb} {run.format_time(due_time)}"
+        example *= due_time < run.plan.end
+        yield f"The hop's next contact starts at {run.format_time(start)}{example}."
+
+
+def _describe_largest_outage(run: FinishedRun, node: int, end: int) -> list[str]:
+    """Describe the outage from `node` that removed the most volume before `end`."""
+    outages = run.outages
+    seconds = (outages.end.clip(max=end) - outages.start).clip(0) / SECOND
+    volumes = seconds * outages.rate * (run.plan.link_source[outages.link] == node)
+    if not volumes.any():
+        return []
+    row = int(volumes.argmax())
+    return [f"{run.format_link(outages.link[row])} {run.describe_outage(row)}."]
+
+
+def _describe_hop_values(classifier: FailureClassifier, diagnosis: Diagnosis) -> Iterator[str]:
+    run, hop = classifier.run, (diagnosis.node, diagnosis.peer)
+    name, planned, actual = run.format_hop(*hop), run.plan.contacts, run.run_config.actual
+    planned_rows, rows = (
+        run.find_contacts(item, hop, 0, run.end_time) for item in (planned, actual)
+    )
+    if diagnosis.failure == Failure.REDUCED_RATE:
+        sizes = [measure_volume(run, item, hop, 0, run.end_time) for item in (actual, planned)]
+        yield f"The contacts of {name} had {format_percent(*sizes)} of their planned volume."
+    elif diagnosis.failure == Failure.CHANGED_DELAY:
+        delays = actual.delay[rows].max(), planned.delay[planned_rows].max()
+        yield "The light time is up to {}, and the plan says {}.".format(
+            *map(describe_duration, delays)
+        )
+    else:
+        yield f"{name} loses up to {100 * actual.loss[rows].max():.3g}% of its segments."
+        reports = run.read_records(schema.FEEDBACK, hop[0])
+        reports = reports[(reports.peer == hop[1]) & (reports.missing_size > 0)]
+        sender, receiver = map(run.get_name, hop)
+        if not classifier.has_return_route(*hop):
+            yield (
+                f"No planned route leads from {receiver} back to {sender}, so {sender} never "
+                "learns what to repair."
+            )
+        elif len(reports):
+            round_trip = describe_duration(float(np.median(reports.round_trip)))
+            yield (
+                f"Each repair waits for a report, which took {round_trip} (median), and then for "
+                "contact time."
+            )
+        else:
+            yield f"No report of missing segments reached {sender}."
+
+
+def _describe_bound(causes: ReplayCauses) -> list[str]:
+    if not (bound := causes.bound):
+        return []
+    deliverable, offered = map(describe_size, (bound.deliverable_bytes, bound.offered_bytes))
+    if bound.max_load >= 1:
+        return ["The capacity bound of the planned contacts admits all traffic that has a route."]
+    return [
+        f"The capacity bound of the planned contacts admits at most {deliverable} of {offered} in "
+        "time, even with unlimited storage."
+    ]
+
+
+def _list_location_facts(
+    classifier: FailureClassifier, causes: ReplayCauses, undos: Sequence[Undo], bundle: MissedBundle
+) -> list[str]:
+    run, diagnosis = classifier.run, undos[0].diagnosis
+    due_time = classifier.get_due_time(bundle)
+    match diagnosis.failure:
+        case Failure.DEADLOCK:
+            lines = [describe_storage(run, node)[0] for node in (diagnosis.node, diagnosis.peer)]
+            return ["Each held bundles for which the other had no storage.", *lines]
+        case failure if failure in STORAGE_FAILURES:
+            outages = _describe_largest_outage(run, diagnosis.node, due_time)
+            return describe_storage(run, diagnosis.node) + outages
+        case Failure.TIMER_STORM:
+            return describe_storm(run, next(iter(find_timer_storms(run).values())))
+        case Failure.NODE_DOWN:
+            return _describe_downtimes(run, diagnosis.node, [undo.start for undo in undos])
+        case Failure.OUTAGE:
+            lines = [*_describe_outages(run, undos)]
+            lines += _describe_unplanned(run, undos[0], bundle.created, due_time)
+            last = max(undos, key=lambda undo: undo.end)
+            return [*lines, *_describe_next_contact(classifier, last, bundle)]
+        case Failure.REDUCED_RATE | Failure.CHANGED_DELAY | Failure.SEGMENT_LOSS:
+            return [*_describe_hop_values(classifier, diagnosis)]
+        case Failure.OUTDATED_PLAN | Failure.PLAN_UPDATE:
+            return describe_wait(classifier, bundle)
+    return _describe_bound(causes) + describe_wait(classifier, bundle)
+
+
+def _describe_downtimes(run: FinishedRun, node: int, times: Sequence[int]) -> list[str]:
+    """Describe the downtimes of `node` that contain one of `times`."""
+    return [
+        f"{run.get_name(node)} was down {run.format_interval(crash.time, end)}."
+        for crash in run.run_config.crashes
+        for end in [crash.time + crash.downtime]
+        if crash.node == node and any(crash.time <= time <= end for time in times)
+    ][:_MAX_LISTED_COUNT]
+
+
+def describe_attribution(
+    classifier: FailureClassifier, causes: ReplayCauses, item: Attribution, bundle: MissedBundle
+) -> Advice:
+    """Describe a cause that replays show; `bundle` is one of its submissions."""
+    run = classifier.run
+    gain = describe_size(item.size)
+    result = f"Tested: a replay with {_describe_changes(run, item.undos)} recovers {gain}"
+    lines = [f"{result}."]
+    if item.context:
+        lines = [
+            f"{result} more than one without, if both have {_describe_changes(run, item.context)}."
+        ]
+    if item.context and item.solo_size is not None:
+        lines.append(f"Without those other changes, it recovers {describe_size(item.solo_size)}.")
+    locations = _split_locations(item.undos)
+    if len(locations) > 1:
+        kinds = join_names(group[0].diagnosis.failure.value.lower() for group in locations)
+        lines.append(f"The replays could not separate them: {causes.limitation}.")
+        return Advice(f"One or more of {len(locations):,} possible causes: {kinds}", lines)
+    due_time = classifier.get_due_time(bundle)
+    is_moved = bool(_describe_unplanned(run, item.undos[0], bundle.created, due_time))
+    facts = _list_location_facts(classifier, causes, item.undos, bundle)
+    return Advice(_format_title(run, item.undos, is_moved), [*facts, *lines])
+
+
+def _describe_missing_route(
+    classifier: FailureClassifier, diagnosis: Diagnosis, bundle: MissedBundle
+) -> Advice:
+    run, plan = classifier.run, classifier.run.plan
+    path = f"from {run.get_name(diagnosis.node)} to {run.get_name(diagnosis.peer)}"
+    start = max(0, bundle.created)
+    if diagnosis.failure == Failure.UNREACHABLE:
+        line = f"No sequence of planned contacts leads {path} after {run.format_time(start)}."
+    else:
+        limit = classifier.get_time_limit(bundle)
+        verb = "is due after" if bundle.is_late else "lives"
+        line = (
+            f"{format_bundle(plan, bundle)}, submitted at {run.format_time(bundle.created)}, "
+            f"{verb} {describe_duration(limit)}."
+        )
+        if bundle.created < 0:
+            remaining = describe_duration(max(0, bundle.created + limit))
+            line += f" It is backlog, and had {remaining} left at the start."
+        latency = classifier.find_bundle_arrival(plan.contacts, bundle) - start
+        line += f" The fastest planned route takes {describe_duration(latency)}."
+    policies = [
+        f"A policy restricts the link types that this flow uses at {run.get_name(policy.node)}."
+        for flow in plan.flows[bundle.stream : bundle.stream + 1]
+        for policy in list_policies(plan, flow)
+    ]
+    return Advice(f"{diagnosis.failure.value} {path}", [line, *policies])
+
+
+def _describe_unexplained(
+    classifier: FailureClassifier, causes: ReplayCauses, diagnosis: Diagnosis, bundle: MissedBundle
+) -> Advice:
+    run = classifier.run
+    reason = causes.limitation or "no replayed change recovers them"
+    if bundle.stream >= len(run.plan.flows):
+        reason = "clients' bundles are not replayed"
+    lines = [f"No cause is shown for these bundles, because {reason}. The following are facts."]
+    lines += describe_wait(classifier, bundle)
+    arrival = classifier.find_bundle_arrival(run.run_config.actual, bundle)
+    if arrival > classifier.get_due_time(bundle):
+        lines.append("The planned contacts have a route in time, and the actual ones have none.")
+    title = f"{FACTS_PREFIX}bundles that waited at {run.get_name(diagnosis.node)}"
+    return Advice(title, lines + _describe_bound(causes))
+
+
+def describe_diagnosis(
+    classifier: FailureClassifier, causes: ReplayCauses, diagnosis: Diagnosis, bundle: MissedBundle
+) -> Advice:
+    """Describe a result of `FailureClassifier.diagnose_bundle`."""
+    run, failure = classifier.run, diagnosis.failure
+    name, bundle_id = run.get_name(diagnosis.node), format_bundle(run.plan, bundle)
+    match failure:
+        case Failure.UNREACHABLE | Failure.SHORT_LIFETIME | Failure.SHORT_DEADLINE:
+            return _describe_missing_route(classifier, diagnosis, bundle)
+        case Failure.PLAN_UPDATE:
+            line = (
+                f"The original plan has a route in time for {bundle_id}; the updated one has none."
+            )
+            return Advice(_format_update_title(run), [line])
+        case Failure.EXPIRED_BACKLOG:
+            age = describe_duration(-classifier.get_due_time(bundle))
+            line = (
+                f"The lifetime of the backlog row {bundle_id} had ended {age} before the run began."
+            )
+            return Advice(f"{failure.value} at {name}", [line])
+        case Failure.OVERSIZED:
+            budget = describe_size(run.plan.nodes[diagnosis.node].storage_bytes)
+            line = f"{bundle_id} has {describe_size(bundle.size)}, and {name} stores {budget}."
+            return Advice(f"Submission larger than the storage of {name}", [line])
+        case Failure.NODE_DOWN:
+            lines = _describe_downtimes(run, diagnosis.node, [bundle.created])
+            return Advice(f"{name} was down", [*lines, f"It therefore refused {bundle_id}."])
+        case Failure.NOT_RECEIVED:
+            return Advice(
+                f"{failure.value} at {name}",
+                [f"The data reached {name} in time, but no client acknowledged it."],
+                ["Run `lighttime recv` on the destination endpoint."],
+            )
+        case Failure.CORRUPT:
+            return Advice(
+                f"{failure.value} at {name}",
+                ["Its stored bytes failed verification, and no intact copy could repair them."],
+                [f"Check the disk of the host that ran {name}. The mission is not at fault."],
+            )
+        case Failure.STOPPED:
+            return Advice(
+                "The run was stopped with bundles in transit",
+                [f"It omits the plan time {run.format_interval(run.end_time, run.plan.end)}."],
+                ["Run the scenario again, to its end."],
+            )
+        case Failure.UNACCOUNTED:
+            return Advice(
+                f"Bundles from {name} are unaccounted for",
+                ["The ledger has no copy, delivery or expiry report of them."],
+                ["See the audit's violations; no setting permits this outcome."],
+            )
+    return _describe_unexplained(classifier, causes, diagnosis, bundle)

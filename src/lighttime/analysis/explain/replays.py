@@ -1,0 +1,108 @@
+"""Replays of a run with causes undone, and what each delivers of the run's missed submissions."""
+
+import time
+from collections.abc import Iterable
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from lighttime.analysis.explain.counterfactuals import Undo, build_counterfactual
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.metrics.outcomes import Outcome
+from lighttime.analysis.tables import BoolArray, Table
+from lighttime.analysis.trial.meter import OutcomeMeter
+from lighttime.analysis.trial.replay import DRAIN_INTERVAL, ReplayLimits, stream_replay
+from lighttime.plan.arrays import expand_counts
+from lighttime.plan.constants import NEVER, PRIORITY_NAMES
+from lighttime.plan.model import IntArray
+from lighttime.plan.submissions import SubmissionIndex
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import RunConfig
+
+# Gains are net within a group: the undelivered, and then the late, submissions of each priority.
+GROUP_COUNT: Final = 2 * len(PRIORITY_NAMES)
+_MAX_REPLAY_COUNT: Final = 100
+
+
+class _DeliveryMeter(OutcomeMeter):
+    """Keeps the delivery time of each submission. Flow `i` starts at index `offsets[i]`."""
+
+    def __init__(self, run_config: RunConfig, offsets: IntArray) -> None:
+        super().__init__(run_config)
+        self._first_indexes = offsets
+        self.times = np.full(offsets[-1], NEVER)
+
+    def _add_deliveries(self, records: dict[str, IntArray]) -> None:
+        rows, offsets = expand_counts(records["count"])
+        indexes = self._first_indexes[records["stream"][rows]] + records["first"][rows] + offsets
+        self.times[indexes] = records["time"][rows]
+
+
+class ReplayResult(NamedTuple):
+    is_recovered: BoolArray  # per missed submission of the run: delivered, and on time if late
+    missed_sizes: IntArray  # per group, of all submissions; a late group includes the undelivered
+
+
+class Replayer:
+    """The missed submissions are those of `ranges`, which belong to flows, in that order."""
+
+    def __init__(self, run: FinishedRun, ranges: Table, seconds: float) -> None:
+        self._run_config = run.run_config
+        self._end_time = time.monotonic() + seconds
+        self._duration = 0.0  # of the last replay
+        self._results: dict[frozenset[Undo], ReplayResult] = {}
+        flows = run.plan.flows
+        counts = np.array([flow.count_submissions(run.plan.end) for flow in flows], np.int64)
+        self._offsets = np.append(0, counts.cumsum())
+        streams, numbers = expand_counts(counts)
+        planned = SubmissionIndex(flows).find_submissions(streams, numbers)
+        self._sizes, self._due_times = planned.size, planned.time + planned.deadline
+        self._priorities = np.array([flow.priority for flow in flows], np.int64)[streams]
+        rows, offsets = expand_counts(ranges.count)
+        self.streams, self.sizes = ranges.stream[rows], ranges.size[rows]
+        self._indexes = self._offsets[self.streams] + ranges.first[rows] + offsets
+        self.is_late = ranges.outcome[rows] == Outcome.DELIVERED.value
+        self.groups = self._priorities[self._indexes] + len(PRIORITY_NAMES) * self.is_late
+
+    def sum_sizes(self, selection: BoolArray | IntArray) -> IntArray:
+        """Return the bytes per group of the missed submissions in `selection`."""
+        sizes = np.bincount(self.groups[selection], self.sizes[selection], GROUP_COUNT)
+        return sizes.astype(np.int64)
+
+    def reproduces_run(self) -> bool:
+        """Return whether a replay without changes misses the same submissions as the run."""
+        result = self.replay_undos(())
+        own_sizes = self.sum_sizes(~result.is_recovered).reshape(2, -1).cumsum(axis=0).ravel()
+        return not result.is_recovered.any() and np.array_equal(result.missed_sizes, own_sizes)
+
+    def replay_undos(self, undos: Iterable[Undo]) -> ReplayResult:
+        """Return the cached result. Raises `TimeoutError` if the budget has no room for it."""
+        undos = tuple(undos)
+        if (key := frozenset(undos)) not in self._results:
+            start = time.monotonic()
+            if start + self._duration >= self._end_time or len(self._results) >= _MAX_REPLAY_COUNT:
+                raise TimeoutError("the budget has no room for another replay")
+            self._results[key] = self._measure_deliveries(self._replay_scenario(undos))
+            self._duration = time.monotonic() - start
+        return self._results[key]
+
+    def _replay_scenario(self, undos: tuple[Undo, ...]) -> IntArray:
+        scenario = build_counterfactual(self._run_config, undos)
+        run_config = build_run_config(scenario, payload_mode="virtual")
+        meter = _DeliveryMeter(run_config, self._offsets)
+        limits = ReplayLimits(self._end_time - time.monotonic())
+        result = stream_replay(run_config, limits, meter.add_rows, DRAIN_INTERVAL)
+        if result.plan_time < run_config.plan.end:
+            raise TimeoutError("the budget ended during a replay")
+        return meter.times
+
+    def _measure_deliveries(self, times: IntArray) -> ReplayResult:
+        is_undelivered = times == NEVER
+        is_missed = is_undelivered | (times > self._due_times)
+        sizes = [
+            np.bincount(self._priorities[mask], self._sizes[mask], len(PRIORITY_NAMES))
+            for mask in (is_undelivered, is_missed)
+        ]
+        indexes = self._indexes
+        is_recovered = ~np.where(self.is_late, is_missed[indexes], is_undelivered[indexes])
+        return ReplayResult(is_recovered, np.concatenate(sizes).astype(np.int64))

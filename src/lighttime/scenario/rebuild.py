@@ -1,0 +1,46 @@
+"""The scenario of a finished run, for replays with changes."""
+
+from dataclasses import replace
+
+import numpy as np
+from msgspec import structs
+
+from lighttime.plan.constants import SECOND, UNLIMITED
+from lighttime.plan.model import Flow
+from lighttime.plan.overrides import get_flow_settings
+from lighttime.scenario.intervals import find_passes, remove_windows
+from lighttime.scenario.model import ContactInputs, ErrorModel, LinkFault, Scenario
+from lighttime.scenario.run_config import RunConfig
+
+
+def _derive_contact_inputs(run_config: RunConfig) -> ContactInputs:
+    """Return inputs that give the run's contacts, but say nothing of the time between them."""
+    plan, radio = run_config.plan, run_config.radio
+    announced = find_passes(remove_windows(plan.contacts, radio.offsets, radio.start, radio.end))
+    rows = np.column_stack([announced.link, announced.start, announced.end]).tolist()
+    faults = [
+        LinkFault([link], start, end, outage=True, announced=True, includes_acquisition=True)
+        for link, start, end in rows
+    ]
+    return ContactInputs(run_config.actual, faults, run_config.crashes, ErrorModel(), None)
+
+
+def rebuild_scenario(run_config: RunConfig) -> Scenario:
+    """Return a scenario that resolves to `run_config`."""
+    plan, settings = run_config.plan, run_config.settings
+    inputs = run_config.contact_inputs or _derive_contact_inputs(run_config)
+    default_lifetime = plan.end + (inputs.uncut.start if inputs.uncut else 0) + SECOND
+
+    def restore_flow(flow: Flow) -> Flow:
+        if get_flow_settings(settings, flow).lifetime:  # a stated one would become a deadline
+            flow = flow.replace_lifetime(default_lifetime)
+        return structs.replace(flow, max_fragment_size=UNLIMITED, leading_row_count=0)
+
+    return Scenario(
+        run_config.name,
+        replace(plan, flows=[*map(restore_flow, plan.flows)]),
+        settings=settings,
+        seed=run_config.seed,
+        revisions=run_config.revisions,
+        **structs.asdict(inputs),
+    )
