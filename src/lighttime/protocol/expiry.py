@@ -9,7 +9,6 @@ from lighttime.ledger.schema import (
     REPORT_STREAM,
     STATE_AT_DESTINATION,
     STATE_HANDED_OVER,
-    STATE_NO_ROUTE,
 )
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.admission import Admission
@@ -111,8 +110,7 @@ class Expiry:
         if reason == RELEASED_CORRUPT:
             flags |= REPORT_CORRUPT
         for bundle_range in ranges:
-            peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
-            state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
+            peer, state = bundle_range.get_final_state()
             if state in (STATE_AT_DESTINATION, STATE_HANDED_OVER):
                 self._delivery.discard_expired(bundle_range)
             self._forwarder.refund_range(bundle_range)

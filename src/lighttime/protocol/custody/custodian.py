@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Final
 
-from lighttime.ledger.schema import CLIENT_STREAM, MERGE, STATE_NO_ROUTE, STORE, STREAM_KIND_SHIFT
+from lighttime.ledger.schema import CLIENT_STREAM, MERGE, STORE, STREAM_KIND_SHIFT
 from lighttime.plan.constants import MINUTE, SECOND, UNLIMITED
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.plan.model import IntArray
@@ -195,8 +195,7 @@ class Custodian:
         """Record the state of all ranges, including those of the backlog's `slices`."""
         for holding in [*self.holdings.values(), *slices]:
             for bundle_range in holding.ranges:
-                peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
-                state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
+                peer, state = bundle_range.get_final_state()
                 holding.record_held(bundle_range.first, bundle_range.count, peer, state)
 
     def _record_hold(self, stored: BundleRange) -> None:

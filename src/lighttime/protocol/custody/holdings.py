@@ -4,7 +4,16 @@ from __future__ import annotations
 
 from typing import Final
 
-from lighttime.ledger.schema import EXPIRE, FORWARD, HELD, QUEUE, RECOVER, RELEASE
+from lighttime.ledger.schema import (
+    EXPIRE,
+    FORWARD,
+    HELD,
+    QUEUE,
+    RECOVER,
+    RELEASE,
+    STATE_NEIGHBOR_FULL,
+    STATE_NO_ROUTE,
+)
 from lighttime.plan.constants import ALL_LINK_TYPES, BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.protocol.bp.header import (
@@ -108,11 +117,19 @@ class BundleRange:
         self.decision: Decision | None = None  # the route, until the range is sent
         self.revisited = -1  # the node on its path through which its class's route leads
         self.rank = 0  # position in a first-in, first-out queue
+        self.full_peer = -1  # the next hop that had no storage for it when it lost its last route
 
     @property
     def may_be_forwarded(self) -> bool:
         """Whether a copy may have left this node."""
         return self.attempt > 0 or self.is_recovered
+
+    def get_final_state(self) -> tuple[int, int]:
+        """Return the peer and the STATE_* value for an EXPIRE or HELD record."""
+        owner = self.owner
+        if owner is not None and owner.state != STATE_NO_ROUTE:
+            return owner.peer, owner.state
+        return self.full_peer, STATE_NEIGHBOR_FULL if self.full_peer >= 0 else STATE_NO_ROUTE
 
     def move_to(self, owner: RangeOwner | None) -> None:
         size = self.get_size()
@@ -137,6 +154,7 @@ class BundleRange:
         tail.owner = self.owner
         tail.decision = self.decision
         tail.rank = self.rank
+        tail.full_peer = self.full_peer
         self.count = count
         self.holding.insert_range(tail)
         if self.owner is not None:
@@ -156,6 +174,7 @@ class BundleRange:
             and previous.depth == self.depth
             and previous.previous_hop == self.previous_hop
             and previous.is_recovered == self.is_recovered
+            and previous.full_peer == self.full_peer
             and not (previous.attempt or self.attempt)
         ):
             return previous

@@ -412,11 +412,14 @@ class ClassForwarder(Forwarder):
         now, router = self.context.now, self._balanced
         reason = queue.plan_reason if queue.plan_time <= now else QUEUED_CONTACT_ENDED
         previous_peer, was_full = queue.peer, queue.state == STATE_NEIGHBOR_FULL
+        had_route = len(queue.planned) > 0
         self._release_plan(queue)
         self._release_emptied_queues()
         plan = ClassPlan(router, now, queue, queue.visited, queue.may_return)
         plan.allocate_routes(queue.searched_route if now < queue.route_expiry else None)
         for bundle_range in plan.unroutable:
+            if had_route:
+                self._note_lost_route(bundle_range, previous_peer)
             self._schedule.unroutable.append(bundle_range)
             bundle_range.move_to(self._unroutable)
         assignments = [

@@ -249,6 +249,11 @@ class Forwarder:
         self._queue_count += 1
         return self._queue_count
 
+    def _note_lost_route(self, bundle_range: BundleRange, peer: int) -> None:
+        """Remember whether `peer`, the next hop of the range's last route, was full for it."""
+        is_full = bundle_range.holding.traffic_class in self._states[peer].full_classes
+        bundle_range.full_peer = peer if is_full else -1
+
     def _can_store(self, peer: int, holding: Holding) -> bool:
         """Return whether `peer` would admit a bundle of `holding` when empty."""
         capacity: int = self.context.plan.nodes[peer].bundle_capacity
