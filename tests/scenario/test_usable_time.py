@@ -17,9 +17,9 @@ from lighttime.scenario.conversion import format_plan, load_planned_contacts
 from lighttime.scenario.intervals import find_passes, subtract_contacts
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import ErrorModel
+from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.resolve import build_run_config, resolve_contacts
 from lighttime.scenario.writer import format_scenario, write_files
-from lighttime.tuner.remedies.replay import rebuild_scenario
 from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import build_trial_model, list_trials
 from tests.support import audit_cases

@@ -9,8 +9,9 @@ from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import AddedContact, Change
+from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.resolve import build_run_config
-from lighttime.tuner.remedies.replay import rebuild_scenario, try_remedies
+from lighttime.tuner.remedies.replay import try_remedies
 from lighttime.tuner.trials.runner import InlineExecutor, Observer, open_runner
 from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import Trial

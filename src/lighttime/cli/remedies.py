@@ -23,7 +23,7 @@ BudgetOption = Annotated[
     ),
 ]
 DEFAULT_BUDGET: Final = "2m"
-FAULT_BUDGET_SHARE: Final = 0.25  # for the replays without faults, which test the causes
+FAULT_BUDGET_SHARE: Final = 0.5  # at most, for the replays that find the causes
 _CACHE_NAME: Final = "remedies.json"
 _MIN_MEASURING_SECONDS: Final = 20  # smaller runs get untested advice whatever the budget
 _MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
@@ -64,7 +64,7 @@ def _format_advice(run: "FinishedRun", best: "Attempt") -> dict[str, str]:
         list_request_lines,
     )
     from lighttime.scenario.changes import change_settings
-    from lighttime.tuner.remedies.replay import rebuild_scenario
+    from lighttime.scenario.rebuild import rebuild_scenario
 
     settings = change_settings(run.run_config.settings, best.changes)
     subject = "scenario" if best.needs_scenario else "settings"
@@ -120,13 +120,13 @@ def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
         typer.echo("The run is too large to test changes within --budget.", err=True)
         return None
 
-    from lighttime.analysis.explain.fault_replays import measure_fault_costs
+    from lighttime.analysis.explain.attribution import attribute_misses
     from lighttime.analysis.trial.recorded import measure_run
     from lighttime.tuner.remedies.replay import list_candidate_changes
 
     outcome = measure_run(run)
     changes = list_candidate_changes(run.run_config, outcome)
-    spent_seconds = measure_fault_costs(run, FAULT_BUDGET_SHARE * seconds).seconds
+    spent_seconds = attribute_misses(run, FAULT_BUDGET_SHARE * seconds).seconds
     report = replay_changes(run, changes, max(0, seconds - spent_seconds), outcome)
     if not report.error:
         # The run directory may be read-only.

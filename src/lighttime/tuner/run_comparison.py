@@ -15,7 +15,7 @@ from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.selection import MIN_RANDOM_SAMPLE_COUNT
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import MAX_SEED
-from lighttime.tuner.remedies.replay import rebuild_scenario
+from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
 from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import list_trials

@@ -24,7 +24,7 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.model import Flow, IntArray
 from lighttime.plan.settings import Settings
-from lighttime.plan.submissions import attach_submissions
+from lighttime.plan.submissions import SubmissionIndex, attach_submissions
 from lighttime.plan.units import format_duration
 from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.resolve import resolve_plan
@@ -32,7 +32,7 @@ from lighttime.solvers.capacity import CapacityBound
 from lighttime.solvers.path_bound import compute_path_bound
 
 _MAX_EXAMPLE_COUNT: Final = 32
-_MAX_PARALLEL_LINK_COUNT: Final = 6
+_MAX_LINK_COUNT: Final = 6
 _ROUTERS: Final = ("balanced", "sabr", "cgr")
 # They describe the mission and its links, not the protocol.
 _MODEL_SETTINGS: Final = ("processing_delay", "loss_model", "flows", "nodes")
@@ -77,12 +77,19 @@ class Candidates:
         self._run, self._ranges = classifier.run, ranges
         self._plan, self._settings = self._run.plan, self._run.run_config.settings
         self._flows = [self._plan.flows[stream] for stream in np.unique(ranges.stream).tolist()]
+        last = SubmissionIndex(self._plan.flows).find_submissions(
+            ranges.stream, ranges.first + ranges.count - 1
+        )
+        limits = np.where(ranges.outcome == Outcome.DELIVERED.value, last.deadline, last.lifetime)
+        self._last_due_time = (last.time + limits).max()
         self._weights = np.zeros(len(self._plan.nodes))  # by the waits of missed submissions
+        self._used_hops: set[tuple[int, int]] = set()
         sizes = (ranges.count * ranges.size).cumsum()
         positions = np.linspace(0, sizes[-1], 2 * _MAX_EXAMPLE_COUNT + 1)[1::2]
         for row in sizes.searchsorted(positions).tolist():
             bundle = select_bundle(ranges, row, int(ranges.count[row]) // 2)
             visits = classifier.list_visits(bundle)
+            self._used_hops.update((visit.node, visit.peer) for visit in visits)
             durations = np.array([visit.end - visit.start + 1 for visit in visits], float)
             durations[0] += 0 if bundle.is_late else durations.sum()
             np.add.at(self._weights, [visit.node for visit in visits], durations / durations.sum())
@@ -112,11 +119,12 @@ class Candidates:
         for node in self._list_finite_stores():
             if node in np.ravel(pairs) or not (node in blocked.peer or is_store_full(run, node)):
                 continue
-            if (run.read_records(schema.FORWARD, node).depth > 1).any():
-                undos.append(Undo(Diagnosis(Failure.RELAY_OVERFLOW, node)))
-            elif node in blocked.peer:
-                is_destination = node in blocked.destination[blocked.peer == node]
-                failure = Failure.DESTINATION_FULL if is_destination else Failure.RELAY_OVERFLOW
+            stores = run.read_records(schema.STORE, node)
+            received = np.isin(ranges.stream, stores.stream[stores.peer >= 0])
+            destinations = ranges.destination[received | (ranges.peer == node)]
+            if len(destinations):
+                is_relay = (destinations != node).any()
+                failure = Failure.RELAY_OVERFLOW if is_relay else Failure.DESTINATION_FULL
                 undos.append(Undo(Diagnosis(failure, node)))
         return undos
 
@@ -144,17 +152,15 @@ class Candidates:
         ):
             undos += self._build_hop_undos(failure, np.unique(actual.link[is_affected]))
 
-        def compute_weight(undo: Undo) -> float:
-            diagnosis = undo.diagnosis
-            if diagnosis.failure == Failure.NODE_DOWN:
-                return float(
-                    self._weights[[diagnosis.node, *plan.get_neighbors(diagnosis.node)]].max()
-                )
-            return float(self._weights[diagnosis.node])
+        def compute_weight(item: Diagnosis) -> float:
+            if item.failure == Failure.NODE_DOWN:
+                return float(2 * self._weights[[item.node, *plan.get_neighbors(item.node)]].max())
+            is_used = (item.node, item.peer) in self._used_hops
+            return float(self._weights[item.node] * (1 + is_used))
 
-        weights = {undo.diagnosis: undo for undo in undos}
-        order = {diagnosis: -compute_weight(undo) for diagnosis, undo in weights.items()}
-        return sorted(undos, key=lambda undo: order[undo.diagnosis])
+        undos = [undo for undo in undos if undo.start <= self._last_due_time]
+        weights = {item: compute_weight(item) for item in {undo.diagnosis for undo in undos}}
+        return sorted(undos, key=lambda undo: -weights[undo.diagnosis])
 
     def list_first_stages(self) -> Iterator[Stage]:
         """Yield the stages that precede routing and capacity."""
@@ -186,6 +192,17 @@ class Candidates:
             ],
         )
 
+    def _list_chosen_links(self, node: int) -> list[int]:
+        """Return the links to which `node` routed the missed flows, if it has an alternative."""
+        run, plan = self._run, self._plan
+        if len(plan.get_outbound_links(node)) < 2:
+            return []
+        records = (run.read_records(kind, node) for kind in (schema.QUEUE, schema.FORWARD))
+        peers = np.concatenate(
+            [item.peer[np.isin(item.stream, self._ranges.stream)] for item in records]
+        )
+        return [link for peer in np.unique(peers).tolist() for link in plan.find_links(node, peer)]
+
     def list_routing_choices(self) -> Stage:
         """Return the changes that use the same contacts and storage in another way."""
         plan, settings = self._plan, self._settings
@@ -208,14 +225,12 @@ class Candidates:
         options.append(("ltp.aggregation_time=0s", "custody_signal_delay=0s"))
         options.append(("timers.policy=fixed",))
         undos = [
-            Undo(Diagnosis(Failure.LINK_CHOICE, node, peer), (link,))
+            Undo(Diagnosis(Failure.LINK_CHOICE, node, plan.link_destination.item(link)), (link,))
             for node in (-self._weights).argsort()[: np.count_nonzero(self._weights)].tolist()
-            for link in plan.get_outbound_links(node)
-            if len(plan.find_links(node, peer := plan.link_destination.item(link))) > 1
-            and self._run.summary.links[link].sent_bytes
-        ][:_MAX_PARALLEL_LINK_COUNT]
-        undos += [Undo(Diagnosis(Failure.ROUTING), assignments=option) for option in options]
-        return Stage(Mode.CHOICE, undos)
+            for link in self._list_chosen_links(node)
+        ][:_MAX_LINK_COUNT]
+        settings_undos = [Undo(Diagnosis(Failure.ROUTING), assignments=item) for item in options]
+        return Stage(Mode.CHOICE, [*settings_undos[:-3], *undos, *settings_undos[-3:]])
 
     def compute_link_bound(self, context: list[Undo], counts_lateness: bool) -> CapacityBound:
         """Return the bound on the contacts that remain after `context`, with unlimited storage."""

@@ -3,8 +3,8 @@
 from dataclasses import replace
 
 from lighttime.analysis.compare import Comparison
-from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.explain.attribution import DEFAULT_REPLAY_SECONDS
+from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.figures import TimeScale, build_bar_chart
 from lighttime.analysis.report.link_activity import compute_axis_end

@@ -5,9 +5,9 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Final
 
+from lighttime.analysis.explain.attribution import DEFAULT_REPLAY_SECONDS
 from lighttime.analysis.explain.causes import Finding, list_findings
 from lighttime.analysis.explain.failure import Failure
-from lighttime.analysis.explain.attribution import DEFAULT_REPLAY_SECONDS
 from lighttime.analysis.explain.impact import count_undelivered, list_flow_losses
 from lighttime.analysis.explain.remedies import describe_remedies, format_options, tabulate_remedies
 from lighttime.analysis.finished_run import FinishedRun

@@ -225,9 +225,6 @@ class BundleForwarder(Forwarder):
     def _apply_decision(self, bundle_range: BundleRange, decision: Decision, reason: int) -> None:
         holding = bundle_range.holding
         holding.check_arrival(decision.arrival)
-        lapsed = bundle_range.decision
-        if decision.next_hop < 0 and lapsed is not None and lapsed.next_hop >= 0:
-            self._note_lost_route(bundle_range, lapsed.next_hop)
         bundle_range.decision = decision
         if decision.next_hop >= 0 and not self._can_store(decision.next_hop, holding):
             self.refund_range(bundle_range)

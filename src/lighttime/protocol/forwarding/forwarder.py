@@ -97,6 +97,9 @@ class Forwarder:
         pending = self._pending.get(reason)
         if pending is None:
             pending = self._pending[reason] = RangeList(STATE_NO_ROUTE, -1)
+        queue = bundle_range.owner
+        if isinstance(queue, ClassQueue) and queue.peer >= 0:
+            self._note_lost_route(bundle_range, queue.peer)
         self.refund_range(bundle_range)
         bundle_range.move_to(pending)
 

@@ -11,7 +11,11 @@ from lighttime.analysis.report.page import render_page
 from lighttime.analysis.text_table import escape_controls
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import format_settings
-from lighttime.scenario.changed_files import REQUEST_NAME, format_changed_scenario, list_request_lines
+from lighttime.scenario.changed_files import (
+    REQUEST_NAME,
+    format_changed_scenario,
+    list_request_lines,
+)
 from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan

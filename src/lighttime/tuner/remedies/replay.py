@@ -9,17 +9,12 @@ from dataclasses import replace
 from itertools import chain
 from typing import Final, NamedTuple
 
-import numpy as np
-from msgspec import structs
-
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.ranking import compute_miss_score
-from lighttime.plan.constants import SECOND, UNLIMITED
-from lighttime.plan.model import Flow, Plan
-from lighttime.plan.overrides import get_flow_settings
+from lighttime.plan.model import Plan
 from lighttime.scenario.changes import Attempt, Change, RemedyReport, change_settings
-from lighttime.scenario.intervals import find_passes, overlay_contacts, remove_windows
-from lighttime.scenario.model import ContactInputs, ErrorModel, LinkFault, Scenario
+from lighttime.scenario.intervals import overlay_contacts
+from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.writer import is_written_flow
 from lighttime.tuner.remedies.plan_changes import list_limit_series, list_pass_series
@@ -32,39 +27,6 @@ from lighttime.tuner.trials.samples import SampleModel
 _STEPS: Final = (7, 10, -1)  # the factors 2 and 8, and the largest
 _COMBINING_SHARE: Final = 0.5  # of the remaining time; the rest is for the reduction
 _PASS_STEPS: Final = (0, 6, -1)  # one pass, the square root of their number, and all
-
-
-def _derive_contact_inputs(run_config: RunConfig) -> ContactInputs:
-    """Return inputs that give the run's contacts, but say nothing of the time between them."""
-    plan, radio = run_config.plan, run_config.radio
-    announced = find_passes(remove_windows(plan.contacts, radio.offsets, radio.start, radio.end))
-    rows = np.column_stack([announced.link, announced.start, announced.end]).tolist()
-    faults = [
-        LinkFault([link], start, end, outage=True, announced=True, includes_acquisition=True)
-        for link, start, end in rows
-    ]
-    return ContactInputs(run_config.actual, faults, run_config.crashes, ErrorModel(), None)
-
-
-def rebuild_scenario(run_config: RunConfig) -> Scenario:
-    """Return a scenario that resolves to `run_config`."""
-    plan, settings = run_config.plan, run_config.settings
-    inputs = run_config.contact_inputs or _derive_contact_inputs(run_config)
-    default_lifetime = plan.end + (inputs.uncut.start if inputs.uncut else 0) + SECOND
-
-    def restore_flow(flow: Flow) -> Flow:
-        if get_flow_settings(settings, flow).lifetime:  # a stated one would become a deadline
-            flow = flow.replace_lifetime(default_lifetime)
-        return structs.replace(flow, max_fragment_size=UNLIMITED, leading_row_count=0)
-
-    return Scenario(
-        run_config.name,
-        replace(plan, flows=[*map(restore_flow, plan.flows)]),
-        settings=settings,
-        seed=run_config.seed,
-        revisions=run_config.revisions,
-        **structs.asdict(inputs),
-    )
 
 
 class Candidates(NamedTuple):
