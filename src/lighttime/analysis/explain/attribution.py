@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
-from itertools import chain, groupby
+from itertools import chain, groupby, pairwise
 from typing import Final
 
 import numpy as np
@@ -29,7 +29,12 @@ from lighttime.solvers.capacity import CapacityBound
 DEFAULT_REPLAY_SECONDS: Final = 60
 _MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
 _MAX_SUBMISSION_COUNT: Final = 5_000_000  # each takes about 100 B during a replay
+_MIN_REPLAY_COUNT: Final = 32  # at that speed; a run is slow if the budget has room for fewer
 _MAX_CHOICE_COUNT: Final = 3
+_NOT_REPRODUCED: Final = (
+    "a replay misses other bundles than the run, as it can after clients' traffic, an unscripted "
+    "restart or a change of version"
+)
 # The bound ignores headers and repairs. Routing is tested before capacity unless the bound, less
 # this share, explains the remaining misses.
 _OVERHEAD_SHARE: Final = 0.05
@@ -59,6 +64,7 @@ class ReplayCauses:
     attributions: list[Attribution] = field(default_factory=list)
     limitation: str = ""  # why the search was skipped or cut short
     bound: CapacityBound | None = None  # with unlimited storage and no faults, if it was needed
+    is_reproduced: bool = False  # a replay without changes missed the same submissions as the run
     seconds: float = 0  # of wall time
 
 
@@ -152,7 +158,7 @@ class _Search:
         self._steps = []
         for series in self._series:
             points = sorted(series.results)
-            for index, (start, end) in enumerate(zip(points, points[1:], strict=False), 1):
+            for index, (start, end) in enumerate(pairwise(points), 1):
                 before, after = series.results[start], series.results[end]
                 lasting = np.max(
                     [series.results[point].missed_sizes for point in points[index:]], 0
@@ -313,7 +319,7 @@ def _find_limitation(run: FinishedRun, seconds: float) -> str:
         return "--budget is 0"
     if summary.bundles.offered > _MAX_SUBMISSION_COUNT:
         return f"the run has over {_MAX_SUBMISSION_COUNT:,} submissions"
-    if 2 * summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
+    if summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
         return "the run is too large for --budget"
     return ""
 
@@ -332,18 +338,22 @@ def attribute_misses(run: FinishedRun, seconds: float) -> ReplayCauses:
     replayer = Replayer(run, ranges, start + seconds - time.monotonic())
     candidates = Candidates(classifier, select_submissions(ranges, np.flatnonzero(is_open)))
     search = _Search(replayer, candidates, is_open)
+    # A scenario, settings and seed give one result, so a slow run that has no other input spends its
+    # budget on changes first.
+    is_slow = run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND / _MIN_REPLAY_COUNT
+    is_checked_last = is_slow and run.run_config.speed is None
+    is_reproduced = None
     try:
-        if replayer.reproduces_run():
+        if is_checked_last or (is_reproduced := replayer.reproduces_run()):
             search.find_causes()
             with contextlib.suppress(TimeoutError):
-                search.reduce_causes()
-        else:
-            limitation = (
-                "a replay misses other bundles than the run, as it can after clients' traffic, an "
-                "unscripted restart or a change of version"
-            )
+                if is_reproduced := is_reproduced or replayer.reproduces_run():
+                    search.reduce_causes()
     except TimeoutError:
         limitation = "--budget ended first"
     except Exception as error:  # a plugin can raise anything
         limitation = f"a replay failed with {type(error).__name__}: {error}"
-    return ReplayCauses(search.attributions, limitation, search.bound, time.monotonic() - start)
+    seconds = time.monotonic() - start
+    if is_reproduced is False:
+        return ReplayCauses(limitation=_NOT_REPRODUCED, seconds=seconds)
+    return ReplayCauses(search.attributions, limitation, search.bound, bool(is_reproduced), seconds)

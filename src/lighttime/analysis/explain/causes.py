@@ -184,7 +184,7 @@ def _list_observations(run: FinishedRun, diagnoses: list[Diagnosis]) -> Iterator
         if is_store_full(run, node) and (run.read_records(schema.FORWARD, node).depth > 1).any()
     )
     if Failure.RELAY_OVERFLOW not in failures and (relay := next(full_relays, None)) is not None:
-        advice = Advice(f"{run.get_name(relay)} was full", describe_storage(run, relay))
+        advice = Advice(f"Relay overflow at {run.get_name(relay)}", describe_storage(run, relay))
         yield Finding(Diagnosis(Failure.RELAY_OVERFLOW, relay), advice)
 
 

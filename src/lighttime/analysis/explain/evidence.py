@@ -297,6 +297,8 @@ def describe_attribution(
         ]
     if item.context and item.solo_size is not None:
         lines.append(f"Without those other changes, it recovers {describe_size(item.solo_size)}.")
+    if not causes.is_reproduced:
+        lines.append("--budget had no room to confirm that an unchanged replay equals the run.")
     locations = _split_locations(item.undos)
     if len(locations) > 1:
         kinds = join_names(group[0].diagnosis.failure.value.lower() for group in locations)

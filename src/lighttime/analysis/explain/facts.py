@@ -125,7 +125,7 @@ def describe_wait(classifier: FailureClassifier, bundle: MissedBundle) -> list[s
         lines = [f"{bundle_id} waited longest at {name}, {interval}."]
     elif bundle.outcome == Outcome.REFUSED:
         reason = CAUSE_DESCRIPTIONS[bundle.cause.name.lower()]
-        lines = [f"{name} refused {bundle_id}, because {reason} after the traffic {interval}."]
+        lines = [f"{name} refused {bundle_id}, because {reason}. Its traffic was offered {interval}."]
     else:
         state = CAUSE_DESCRIPTIONS[classifier.locate_missing_fragment(bundle).cause.name.lower()]
         lines = [f"{bundle_id} was at {name} {interval}. Its last state: {state}."]

@@ -50,7 +50,6 @@ class Replayer:
         self._run_config = run.run_config
         self._end_time = time.monotonic() + seconds
         self._duration = 0.0  # of the last replay
-        self._results: dict[frozenset[Undo], ReplayResult] = {}
         flows = run.plan.flows
         counts = np.array([flow.count_submissions(run.plan.end) for flow in flows], np.int64)
         self._offsets = np.append(0, counts.cumsum())
@@ -63,6 +62,9 @@ class Replayer:
         self._indexes = self._offsets[self.streams] + ranges.first[rows] + offsets
         self.is_late = ranges.outcome[rows] == Outcome.DELIVERED.value
         self.groups = self._priorities[self._indexes] + len(PRIORITY_NAMES) * self.is_late
+        is_missed = np.ones(len(rows), bool)
+        own_sizes = self.sum_sizes(is_missed).reshape(2, -1).cumsum(axis=0).ravel()
+        self._results = {frozenset[Undo](): ReplayResult(~is_missed, own_sizes)}
 
     def sum_sizes(self, selection: BoolArray | IntArray) -> IntArray:
         """Return the bytes per group of the missed submissions in `selection`."""
@@ -71,22 +73,20 @@ class Replayer:
 
     def reproduces_run(self) -> bool:
         """Return whether a replay without changes misses the same submissions as the run."""
-        result = self.replay_undos(())
-        own_sizes = self.sum_sizes(~result.is_recovered).reshape(2, -1).cumsum(axis=0).ravel()
-        return not result.is_recovered.any() and np.array_equal(result.missed_sizes, own_sizes)
+        pairs = zip(self._replay_in_budget(()), self._results[frozenset()], strict=True)
+        return all(np.array_equal(*pair) for pair in pairs)
 
     def replay_undos(self, undos: Iterable[Undo]) -> ReplayResult:
-        """Return the cached result. Raises `TimeoutError` if the budget has no room for it."""
+        """Return the cached result, or the run's own without `undos`. Can raise `TimeoutError`."""
         undos = tuple(undos)
         if (key := frozenset(undos)) not in self._results:
-            start = time.monotonic()
-            if start + self._duration >= self._end_time or len(self._results) >= _MAX_REPLAY_COUNT:
-                raise TimeoutError("the budget has no room for another replay")
-            self._results[key] = self._measure_deliveries(self._replay_scenario(undos))
-            self._duration = time.monotonic() - start
+            self._results[key] = self._replay_in_budget(undos)
         return self._results[key]
 
-    def _replay_scenario(self, undos: tuple[Undo, ...]) -> IntArray:
+    def _replay_in_budget(self, undos: tuple[Undo, ...]) -> ReplayResult:
+        start = time.monotonic()
+        if start + self._duration >= self._end_time or len(self._results) > _MAX_REPLAY_COUNT:
+            raise TimeoutError("the budget has no room for another replay")
         scenario = build_counterfactual(self._run_config, undos)
         run_config = build_run_config(scenario, payload_mode="virtual")
         meter = _DeliveryMeter(run_config, self._offsets)
@@ -94,7 +94,8 @@ class Replayer:
         result = stream_replay(run_config, limits, meter.add_rows, DRAIN_INTERVAL)
         if result.plan_time < run_config.plan.end:
             raise TimeoutError("the budget ended during a replay")
-        return meter.times
+        self._duration = time.monotonic() - start
+        return self._measure_deliveries(meter.times)
 
     def _measure_deliveries(self, times: IntArray) -> ReplayResult:
         is_undelivered = times == NEVER
