@@ -60,7 +60,8 @@ OUTPUT_NAMES: Final = (
 
 def _format_remedy(scenario: Scenario, settings: Settings, remedy: Remedy) -> dict[str, str]:
     lines = list_request_lines(scenario, settings, remedy.changes)
-    lines.append(f"# Start from the settings in ../../{SETTINGS_NAME}.")
+    if settings != scenario.settings:
+        lines.append(f"# Start from the settings in ../../{SETTINGS_NAME}.")
     settings = change_settings(settings, remedy.changes)
     files = format_changed_scenario(scenario, settings, remedy.changes, remedy.describe_result())
     return files | {REQUEST_NAME: "".join(f"{escape_controls(line)}\n" for line in lines)}
