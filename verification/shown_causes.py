@@ -108,12 +108,16 @@ def _audit_scenario(scenario: Scenario) -> Summary:
     return audit_ledgers(run_config, run_in_process(run_config))
 
 
-def _count_missed_bytes(run: FinishedRun, undos: Iterable[Undo], finding: Finding) -> tuple[int, int]:
-    """Return the undelivered bytes, and those plus the late ones, at the priorities of `finding`."""
+def _count_missed_bytes(
+    run: FinishedRun, undos: Iterable[Undo], finding: Finding
+) -> tuple[int, int]:
+    """Return the undelivered bytes, and those plus the late ones, at `finding`'s priorities."""
     flows = run.plan.flows
     summary = _audit_scenario(build_counterfactual(run.run_config, undos))
     lost_counts = [item.bundles.offered - item.bundles.delivered for item in summary.flows]
-    missed_counts = [count + item.late for count, item in zip(lost_counts, summary.flows, strict=True)]
+    missed_counts = [
+        count + item.late for count, item in zip(lost_counts, summary.flows, strict=True)
+    ]
 
     def sum_sizes(counts: list[int], streams: Iterable[int]) -> int:
         priorities = {flows[stream].priority for stream in streams}
@@ -124,7 +128,8 @@ def _count_missed_bytes(run: FinishedRun, undos: Iterable[Undo], finding: Findin
 
 
 def _check_replayed_cause(run: FinishedRun, finding: Finding) -> list[str]:
-    assert (item := finding.attribution)
+    item = finding.attribution
+    assert item
     before = _count_missed_bytes(run, item.context, finding)
     after = _count_missed_bytes(run, item.context + item.undos, finding)
     claims = finding.sizes.total(), finding.late_size
@@ -143,12 +148,16 @@ def _check_replayed_cause(run: FinishedRun, finding: Finding) -> list[str]:
 def _check_route_bounds(run: FinishedRun, scenario: Scenario, findings: list[Finding]) -> list[str]:
     """Check that an ideal network loses as much as is said to have no route in time."""
     failures = Failure.UNREACHABLE, Failure.SHORT_LIFETIME
-    if not (claim := sum(item.sizes.total() for item in findings if item.diagnosis.failure in failures)):
+    if not (
+        claim := sum(item.sizes.total() for item in findings if item.diagnosis.failure in failures)
+    ):
         return []
     plan = scenario.plan
     contacts = replace(plan.contacts, rate=1000 * plan.contacts.rate, loss=0 * plan.contacts.loss)
     nodes = [structs.replace(node, storage_bytes=UNLIMITED) for node in plan.nodes]
-    ideal = replace(scenario, plan=replace(plan, contacts=contacts, nodes=nodes), faults=[], crashes=[])
+    ideal = replace(
+        scenario, plan=replace(plan, contacts=contacts, nodes=nodes), faults=[], crashes=[]
+    )
     summary = _audit_scenario(ideal)
     lost_size = summary.bytes.offered - summary.bytes.delivered
     return [f"{claim} B have no route, but only {lost_size} B are lost"] * (lost_size < claim)
@@ -180,7 +189,9 @@ def report_kind(options: argparse.Namespace, kind: str) -> bool:
     seeds = range(options.first_seed, options.first_seed + options.count)
     results = []
     with ProcessPoolExecutor(options.jobs, get_context("spawn")) as pool:
-        for seed, result in zip(seeds, pool.map(check_seed, [kind] * len(seeds), seeds), strict=True):
+        for seed, result in zip(
+            seeds, pool.map(check_seed, [kind] * len(seeds), seeds), strict=True
+        ):
             results.append(result)
             if (share := compute_explained_share([result])) < MIN_EXPLAINED_SHARE:
                 print(f"{kind} {seed}: {share:.0%} of {result.lost_size} B explained", flush=True)

@@ -5,7 +5,6 @@ import pytest
 
 from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.explain.causes import list_findings
-from lighttime.analysis.explain.shortfalls import compute_lost_bits
 from lighttime.analysis.plan_deviations import list_deviations, list_run_warnings
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.plan.constants import EXPEDITED

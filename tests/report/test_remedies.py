@@ -4,8 +4,6 @@ import pytest
 
 from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.explain.causes import list_findings
-from lighttime.analysis.explain.losses import select_gap_reports
-from lighttime.analysis.explain.shortfalls import ShortfallKind, find_shortfall
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
 from lighttime.scenario.loader import load_scenario

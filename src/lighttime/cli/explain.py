@@ -95,9 +95,8 @@ def explain_command(
     seconds = parse_budget(budget)
     if bundle_id is None:
         row_count = 40 if limit is None else limit
-        table = tabulate_undelivered(
-            FinishedRun(run_directory), outcomes or list(Outcome), row_count
-        )
+        (run := FinishedRun(run_directory)).require_evidence()
+        table = tabulate_undelivered(run, outcomes or list(Outcome), row_count)
         absence = "No bundle has that outcome." if outcomes else "No bundle is undelivered."
         print(table.format_text() if table.rows else absence)
         return
@@ -113,6 +112,7 @@ def explain_command(
                 "--json and --fragment need a BUNDLE; `lighttime report --submissions` writes a "
                 "flow's rows as data"
             )
+        run.require_evidence()
         print(explain_flow(run, bundle_id, streams, 10 if limit is None else limit))
         return
     else:

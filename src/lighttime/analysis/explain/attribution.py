@@ -18,6 +18,7 @@ import numpy as np
 from lighttime.analysis.explain.candidates import Candidates, Mode, Stage
 from lighttime.analysis.explain.counterfactuals import Undo
 from lighttime.analysis.explain.diagnosis import FailureClassifier
+from lighttime.analysis.explain.failure import Failure
 from lighttime.analysis.explain.replays import Replayer, ReplayResult
 from lighttime.analysis.explain.undelivered import find_missed, select_submissions
 from lighttime.analysis.finished_run import FinishedRun
@@ -92,43 +93,13 @@ class _Step:
     attribution: Attribution
 
 
-def _find_unroutable(classifier: FailureClassifier, ranges: Table) -> BoolArray:
-    """Return which submissions of `ranges` no plan can deliver in time.
-
-    The earliest arrival never decreases with the time of submission, so bisection decides them all.
-    """
-    plan = classifier.run.plan
-    tables = {id(item): item for item in (plan.contacts, classifier.original_contacts)}.values()
-    parts = []
-    for row in range(len(ranges)):
-        flow, stream = plan.flows[ranges.stream[row]], int(ranges.stream[row])
-        numbers = ranges.first[row] + np.arange(ranges.count[row])
-        limits = flow.get_deadlines if ranges.time[row] >= 0 else flow.get_lifetimes
-        times = flow.get_times(numbers)
-        due_times = np.minimum(times + limits(numbers), plan.end)
-        is_unroutable = np.zeros(len(numbers), bool)
-        pending = [(0, len(numbers))]
-        while pending:
-            start, end = pending.pop()
-            first, last = (
-                min(
-                    classifier.find_arrival(item, stream, flow.destination.node, at)
-                    for item in tables
-                )
-                for at in times[[start, end - 1]].tolist()
-            )
-            if first == last or first > due_times[start:end].max():
-                is_unroutable[start:end] = first > due_times[start:end]
-            elif last > due_times[start:end].min():
-                pending += [(start, (start + end) // 2), ((start + end) // 2, end)]
-        parts.append(is_unroutable)
-    return np.concatenate(parts)
-
-
 class _Search:
-    def __init__(self, replayer: Replayer, candidates: Candidates, is_open: BoolArray) -> None:
-        self._replayer, self._candidates = replayer, candidates
+    def __init__(
+        self, classifier: FailureClassifier, ranges: Table, is_open: BoolArray, replayer: Replayer
+    ) -> None:
+        self._classifier, self._ranges, self._replayer = classifier, ranges, replayer
         self._is_open = is_open  # per missed submission: whether any change could recover it
+        self._candidates: dict[int, Candidates] = {}  # by the unattributed bytes
         self._series: list[_Series] = []
         self._context: Undos = ()
         self._is_unattributed = is_open
@@ -160,19 +131,16 @@ class _Search:
             points = sorted(series.results)
             for index, (start, end) in enumerate(pairwise(points), 1):
                 before, after = series.results[start], series.results[end]
-                lasting = np.max(
-                    [series.results[point].missed_sizes for point in points[index:]], 0
-                )
-                quotas = np.minimum(remaining, before.missed_sizes) - lasting
+                later_sizes = [series.results[point].missed_sizes for point in points[index:]]
+                quotas = np.minimum(remaining, before.missed_sizes) - np.max(later_sizes, axis=0)
                 if not len(indexes := self._select_recovered(before, after, is_open, quotas)):
                     continue
                 is_open[indexes] = False
                 sizes = replayer.sum_sizes(indexes)
                 remaining = remaining - sizes
                 context = series.context + series.list_undos(0, start)
-                item = Attribution(
-                    series.list_undos(start, end), context, indexes, int(sizes.sum())
-                )
+                undos = series.list_undos(start, end)
+                item = Attribution(undos, context, indexes, int(sizes.sum()))
                 self._steps.append(_Step(series, start, end, item))
         self._is_unattributed = is_open
         self.attributions = sorted(
@@ -201,46 +169,51 @@ class _Search:
         indexes = self._select_recovered(before, after, self._is_unattributed, gains)
         return int(replayer.sizes[indexes].sum() + gains.reshape(2, -1)[0].clip(max=0).sum())
 
-    def _test_stage(self, stage: Stage) -> bool:
-        """Return whether the stage, or one of its choices, is now undone."""
+    def _test_stage(self, stage: Stage) -> None:
         undos = [undo for undo in stage.undos if undo not in self._context]
-        if not undos:
-            return False
-        if stage.mode == Mode.REMOVAL:
-            self._add_series(undos)
-            return True
-        best, best_gain = [], 0
+        best, best_gain = undos if stage.mode == Mode.REMOVAL else [], 0
+        options = {Mode.CHOICE: [[undo] for undo in undos], Mode.DEFAULTS: [undos]}
         try:
-            for option in [[undo] for undo in undos] if stage.mode == Mode.CHOICE else [undos]:
-                if (
-                    best_gain < self._count_open_bytes()
-                    and (gain := self._measure_gain(option)) > best_gain
-                ):
+            for option in options.get(stage.mode, []):
+                if (gain := self._measure_gain(option)) > best_gain:
                     best, best_gain = option, gain
+                if best_gain >= self._count_open_bytes():
+                    break
         finally:  # the best choice so far stands if the budget ends
             if best:
                 self._add_series(best)
-        return bool(best)
+
+    def _get_candidates(self) -> Candidates:
+        """Return the candidates for the submissions that have no cause yet."""
+        if (size := self._count_open_bytes()) not in self._candidates:
+            ranges = select_submissions(self._ranges, np.flatnonzero(self._is_unattributed))
+            self._candidates[size] = Candidates(self._classifier, ranges)
+        return self._candidates[size]
 
     def _list_stages(self) -> Iterator[Stage]:
-        candidates, replayer = self._candidates, self._replayer
-        yield from candidates.list_first_stages()
-        yield candidates.list_changed_settings()
-        yield Stage(Mode.REMOVAL, [])  # the caller stops here if nothing remains
+        """Yield the stages. The caller asks for one only while submissions have no cause."""
+        get_candidates, replayer = self._get_candidates, self._replayer
+        yield get_candidates().list_storm_timers()
+        yield get_candidates().list_full_receivers()
+        yield get_candidates().list_faults()
+        yield get_candidates().list_plan_changes(Failure.OUTDATED_PLAN)
+        yield get_candidates().list_plan_changes(Failure.PLAN_UPDATE)
+        yield get_candidates().list_full_sources()
+        yield get_candidates().list_changed_settings()
         counts_lateness = bool(replayer.is_late[self._is_unattributed].any())
-        self.bound = bound = candidates.compute_link_bound([*self._context], counts_lateness)
+        self.bound = bound = get_candidates().compute_link_bound([*self._context], counts_lateness)
         is_overloaded = bound.max_load < 1 and bound.deliverable_bytes < bound.offered_bytes
         excess = bound.offered_bytes - (1 - _OVERHEAD_SHARE) * bound.deliverable_bytes
         excess -= replayer.sizes[~self._is_open].sum()
         if not is_overloaded or excess < self._count_open_bytes():
             for _ in range(_MAX_CHOICE_COUNT):
                 context = self._context
-                yield candidates.list_routing_choices()
+                yield get_candidates().list_routing_choices()
                 if context == self._context:
                     break
-        yield candidates.list_storage_limits()
+        yield get_candidates().list_storage_limits()
         if is_overloaded:
-            yield candidates.list_capacity_limits(bound)
+            yield get_candidates().list_capacity_limits(bound)
 
     def find_causes(self) -> None:
         """Always continue with the most bytes: those of no stage yet, or of an unsplit step."""
@@ -333,12 +306,11 @@ def attribute_misses(run: FinishedRun, seconds: float) -> ReplayCauses:
     ranges = find_missed(run)
     ranges = ranges[ranges.stream < len(run.plan.flows)]  # those of clients come last
     classifier = FailureClassifier(run)
-    if not len(ranges) or not (is_open := ~_find_unroutable(classifier, ranges)).any():
+    if not len(ranges) or not (is_open := ~classifier.find_impossible(ranges)).any():
         return ReplayCauses()
     replayer = Replayer(run, ranges, start + seconds - time.monotonic())
-    candidates = Candidates(classifier, select_submissions(ranges, np.flatnonzero(is_open)))
-    search = _Search(replayer, candidates, is_open)
-    # A scenario, settings and seed give one result, so a slow run that has no other input spends its
+    search = _Search(classifier, ranges, is_open, replayer)
+    # A scenario, settings and seed give one result, so a slow run without clients spends its
     # budget on changes first.
     is_slow = run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND / _MIN_REPLAY_COUNT
     is_checked_last = is_slow and run.run_config.speed is None

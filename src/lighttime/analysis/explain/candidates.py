@@ -23,9 +23,8 @@ from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.model import Flow, IntArray
-from lighttime.plan.settings import Settings
-from lighttime.plan.submissions import SubmissionIndex, attach_submissions
-from lighttime.plan.units import format_duration
+from lighttime.plan.submissions import SubmissionIndex
+from lighttime.plan.units import format_duration, format_size
 from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.solvers.capacity import CapacityBound
@@ -33,7 +32,7 @@ from lighttime.solvers.path_bound import compute_path_bound
 
 _MAX_EXAMPLE_COUNT: Final = 32
 _MAX_LINK_COUNT: Final = 6
-_ROUTERS: Final = ("balanced", "sabr", "cgr")
+_OTHER_ROUTERS: Final = ("sabr", "cgr")
 # They describe the mission and its links, not the protocol.
 _MODEL_SETTINGS: Final = ("processing_delay", "loss_model", "flows", "nodes")
 _FRAGMENT_DIVISOR: Final = 8
@@ -62,12 +61,12 @@ def _list_changed_settings(section: msgspec.Struct, prefix: str = "") -> Iterato
 
 
 def _expire_at_deadline(flow: Flow) -> Flow:
-    if not flow.submissions or not len(numbers := np.arange(len(flow.submissions.times))):
-        return structs.replace(flow, lifetime=min(flow.lifetime, flow.deadline))
-    lifetimes = np.minimum(flow.get_lifetimes(numbers), flow.get_deadlines(numbers))
-    rows = structs.replace(flow.submissions, lifetimes=lifetimes)
-    listed = attach_submissions(flow, rows)
-    return structs.replace(flow, lifetime=listed.lifetime, submissions=listed.submissions)
+    rows = flow.submissions
+    if rows is not None:
+        numbers = np.arange(len(rows.times))
+        lifetimes = np.minimum(flow.get_lifetimes(numbers), flow.get_deadlines(numbers))
+        rows = structs.replace(rows, lifetimes=lifetimes)
+    return structs.replace(flow, lifetime=min(flow.lifetime, flow.deadline), submissions=rows)
 
 
 class Candidates:
@@ -76,7 +75,6 @@ class Candidates:
     def __init__(self, classifier: FailureClassifier, ranges: Table) -> None:
         self._run, self._ranges = classifier.run, ranges
         self._plan, self._settings = self._run.plan, self._run.run_config.settings
-        self._flows = [self._plan.flows[stream] for stream in np.unique(ranges.stream).tolist()]
         last = SubmissionIndex(self._plan.flows).find_submissions(
             ranges.stream, ranges.first + ranges.count - 1
         )
@@ -97,9 +95,7 @@ class Candidates:
     def _build_hop_undos(self, failure: Failure, links: IntArray) -> list[Undo]:
         """Return one undo for each hop of `links`."""
         plan = self._plan
-        hops = zip(
-            plan.link_source[links].tolist(), plan.link_destination[links].tolist(), strict=True
-        )
+        hops = [(plan.link_source.item(link), plan.link_destination.item(link)) for link in links]
         return [
             Undo(Diagnosis(failure, *hop), tuple(plan.find_links(*hop)))
             for hop in dict.fromkeys(hops)
@@ -109,39 +105,58 @@ class Candidates:
         nodes = (-self._weights).argsort(kind="stable").tolist()
         return [node for node in nodes if self._plan.nodes[node].storage_bytes < UNLIMITED]
 
-    def _list_full_receivers(self) -> list[Undo]:
+    def list_full_receivers(self) -> Stage:
         """Return the deadlocked pairs, then the relays and destinations that were full."""
         run, ranges = self._run, self._ranges
         blocked = ranges[ranges.cause == Cause.NEIGHBOR_FULL.value]
         hops = {*zip(blocked.node.tolist(), blocked.peer.tolist(), strict=True)}
         pairs = sorted(hop for hop in hops if hop[0] < hop[1] and hop[::-1] in hops)
         undos = [Undo(Diagnosis(Failure.DEADLOCK, *pair)) for pair in pairs]
-        for node in self._list_finite_stores():
-            if node in np.ravel(pairs) or not (node in blocked.peer or is_store_full(run, node)):
-                continue
-            stores = run.read_records(schema.STORE, node)
-            received = np.isin(ranges.stream, stores.stream[stores.peer >= 0])
-            destinations = ranges.destination[received | (ranges.peer == node)]
-            if len(destinations):
-                is_relay = (destinations != node).any()
-                failure = Failure.RELAY_OVERFLOW if is_relay else Failure.DESTINATION_FULL
-                undos.append(Undo(Diagnosis(failure, node)))
-        return undos
+        nodes = [node for node in self._list_finite_stores() if node not in np.ravel(pairs)]
+        destinations = {peer for _, peer in hops} & {*blocked.destination.tolist()}
+        for node in nodes:
+            if is_store_full(run, node) or node in blocked.peer:
+                stores = run.read_records(schema.STORE, node)
+                is_received = np.isin(ranges.stream, stores.stream[stores.peer >= 0])
+                if (ranges.destination[is_received | (ranges.peer == node)] != node).any():
+                    undos.append(Undo(Diagnosis(Failure.RELAY_OVERFLOW, node)))
+                    destinations.discard(node)
+        full = (node for node in nodes if node in destinations)
+        undos += [Undo(Diagnosis(Failure.DESTINATION_FULL, node)) for node in full]
+        return Stage(Mode.REMOVAL, undos)
 
-    def _list_faults(self) -> list[Undo]:
+    def _compute_weight(self, item: Diagnosis) -> float:
+        if item.failure == Failure.NODE_DOWN:
+            nodes = [item.node, *self._plan.get_neighbors(item.node)]
+            return float(2 * self._weights[nodes].max())
+        return float(self._weights[item.node] * (1 + ((item.node, item.peer) in self._used_hops)))
+
+    def _list_outages(self) -> list[Undo]:
+        """Return an undo for each outage. Both directions between two nodes are one location."""
+        plan, outages = self._plan, self._run.outages
+        undos = []
+        for link, start, end in np.column_stack(
+            [outages.link, outages.start, outages.end]
+        ).tolist():
+            hop = plan.link_source.item(link), plan.link_destination.item(link)
+            directions = (Diagnosis(Failure.OUTAGE, *item) for item in sorted([hop, hop[::-1]]))
+            undos.append(Undo(max(directions, key=self._compute_weight), (link,), start, end))
+
+        def get_order(undo: Undo) -> tuple[int, int, bool, int]:
+            node, peer = undo.diagnosis.node, undo.diagnosis.peer
+            return node, peer, plan.link_source.item(undo.links[0]) != node, undo.start
+
+        return sorted(undos, key=get_order)
+
+    def list_faults(self) -> Stage:
         """Return the departures from the plan, and loss; those where bundles waited come first."""
         run, plan = self._run, self._plan
-        config, outages = run.run_config, run.outages
+        config = run.run_config
         undos = [
             Undo(Diagnosis(Failure.NODE_DOWN, crash.node), start=crash.time)
             for crash in sorted(config.crashes, key=lambda crash: crash.node)
         ]
-        columns = plan.link_source[outages.link], plan.link_destination[outages.link], outages.link
-        rows = np.column_stack([*columns, outages.start, outages.end]).tolist()
-        undos += [
-            Undo(Diagnosis(Failure.OUTAGE, node, peer), (link,), start, end)
-            for node, peer, link, start, end in rows
-        ]
+        undos += self._list_outages()
         planned = plan.contacts
         actual, rows = clip_to_windows(config.actual, planned.offsets, planned.start, planned.end)
         is_used = np.array([link.sent_bytes > 0 for link in run.summary.links])[actual.link]
@@ -151,30 +166,21 @@ class Candidates:
             (Failure.SEGMENT_LOSS, (actual.loss > 0) & is_used),
         ):
             undos += self._build_hop_undos(failure, np.unique(actual.link[is_affected]))
-
-        def compute_weight(item: Diagnosis) -> float:
-            if item.failure == Failure.NODE_DOWN:
-                return float(2 * self._weights[[item.node, *plan.get_neighbors(item.node)]].max())
-            is_used = (item.node, item.peer) in self._used_hops
-            return float(self._weights[item.node] * (1 + is_used))
-
         undos = [undo for undo in undos if undo.start <= self._last_due_time]
-        weights = {item: compute_weight(item) for item in {undo.diagnosis for undo in undos}}
-        return sorted(undos, key=lambda undo: -weights[undo.diagnosis])
+        weights = {item: self._compute_weight(item) for item in {undo.diagnosis for undo in undos}}
+        return Stage(Mode.REMOVAL, sorted(undos, key=lambda undo: -weights[undo.diagnosis]))
 
-    def list_first_stages(self) -> Iterator[Stage]:
-        """Yield the stages that precede routing and capacity."""
-        run, ranges = self._run, self._ranges
-        if self._settings.timers.policy == "fixed" and find_timer_storms(run):
-            undo = Undo(Diagnosis(Failure.TIMER_STORM), assignments=("timers.policy=plan",))
-            yield Stage(Mode.CHOICE, [undo])
-        yield Stage(Mode.REMOVAL, self._list_full_receivers())
-        yield Stage(Mode.REMOVAL, self._list_faults())
-        if run.run_config.revisions:
-            failures = Failure.OUTDATED_PLAN, Failure.PLAN_UPDATE
-            yield from (Stage(Mode.CHOICE, [Undo(Diagnosis(failure))]) for failure in failures)
-        sources = np.unique(ranges.node[ranges.cause == Cause.SOURCE_FULL.value]).tolist()
-        yield Stage(Mode.REMOVAL, [Undo(Diagnosis(Failure.SOURCE_FULL, node)) for node in sources])
+    def list_storm_timers(self) -> Stage:
+        has_storm = self._settings.timers.policy == "fixed" and bool(find_timer_storms(self._run))
+        undo = Undo(Diagnosis(Failure.TIMER_STORM), assignments=("timers.policy=plan",))
+        return Stage(Mode.CHOICE, [undo] * has_storm)
+
+    def list_plan_changes(self, failure: Failure) -> Stage:
+        return Stage(Mode.CHOICE, [Undo(Diagnosis(failure))] * bool(self._run.run_config.revisions))
+
+    def list_full_sources(self) -> Stage:
+        nodes = np.unique(self._ranges.node[self._ranges.cause == Cause.SOURCE_FULL.value]).tolist()
+        return Stage(Mode.REMOVAL, [Undo(Diagnosis(Failure.SOURCE_FULL, node)) for node in nodes])
 
     def list_storage_limits(self) -> Stage:
         nodes = self._list_finite_stores()
@@ -198,47 +204,46 @@ class Candidates:
         if len(plan.get_outbound_links(node)) < 2:
             return []
         records = (run.read_records(kind, node) for kind in (schema.QUEUE, schema.FORWARD))
-        peers = np.concatenate(
-            [item.peer[np.isin(item.stream, self._ranges.stream)] for item in records]
-        )
+        streams = self._ranges.stream
+        peers = np.concatenate([item.peer[np.isin(item.stream, streams)] for item in records])
         return [link for peer in np.unique(peers).tolist() for link in plan.find_links(node, peer)]
 
     def list_routing_choices(self) -> Stage:
         """Return the changes that use the same contacts and storage in another way."""
-        plan, settings = self._plan, self._settings
-        options: list[tuple[str, ...]] = []
+        plan, max_size = self._plan, self._settings.max_bundle_size
+
+        def build_undos(*options: tuple[str, ...]) -> list[Undo]:
+            return [Undo(Diagnosis(Failure.ROUTING), assignments=item) for item in options if item]
+
         late = self._ranges[self._ranges.outcome == Outcome.DELIVERED.value]
-        late_flows = [plan.flows[stream] for stream in np.unique(late.stream).tolist()]
-        if late_flows:
-            lifetimes = (
-                f"flows.{flow.name}.lifetime={format_duration(min(flow.lifetime, flow.deadline))}"
-                for flow in late_flows
-            )
-            options.append(tuple(lifetimes))
-        largest_size = max(flow.max_size for flow in self._flows)
-        if largest_size > settings.max_bundle_size:
-            options.append((f"max_bundle_size={largest_size}B",))
-        options += [(f"routing.algorithm={name}",) for name in _ROUTERS[1:]]
-        fragment_size = min(largest_size, settings.max_bundle_size) // _FRAGMENT_DIVISOR
-        if fragment_size >= Settings().ltp.segment_size:
-            options.append((f"max_bundle_size={fragment_size}B",))
-        options.append(("ltp.aggregation_time=0s", "custody_signal_delay=0s"))
-        options.append(("timers.policy=fixed",))
-        undos = [
+        deadlines = tuple(
+            f"flows.{flow.name}.lifetime={format_duration(flow.deadline)}"
+            for flow in map(plan.flows.__getitem__, np.unique(late.stream).tolist())
+            if flow.deadline < flow.lifetime
+        )
+        whole_size = max(plan.flows[stream].max_size for stream in np.unique(self._ranges.stream))
+        small_size = min(whole_size, max_size) // _FRAGMENT_DIVISOR
+        whole, small = ((f"max_bundle_size={format_size(n)}",) for n in (whole_size, small_size))
+        routers = ((f"routing.algorithm={name}",) for name in _OTHER_ROUTERS)
+        undos = build_undos(deadlines, whole * (whole_size > max_size), *routers)
+        undos += [
             Undo(Diagnosis(Failure.LINK_CHOICE, node, plan.link_destination.item(link)), (link,))
             for node in (-self._weights).argsort()[: np.count_nonzero(self._weights)].tolist()
             for link in self._list_chosen_links(node)
         ][:_MAX_LINK_COUNT]
-        settings_undos = [Undo(Diagnosis(Failure.ROUTING), assignments=item) for item in options]
-        return Stage(Mode.CHOICE, [*settings_undos[:-3], *undos, *settings_undos[-3:]])
+        undos += build_undos(
+            small * (small_size >= self._settings.ltp.segment_size),
+            ("ltp.aggregation_time=0s", "custody_signal_delay=0s"),
+            ("timers.policy=fixed",),
+        )
+        return Stage(Mode.CHOICE, undos)
 
     def compute_link_bound(self, context: list[Undo], counts_lateness: bool) -> CapacityBound:
         """Return the bound on the contacts that remain after `context`, with unlimited storage."""
         undos = [undo for undo in context if not (undo.assignments or undo.reset_key)]
         undos = [undo for undo in undos if undo.diagnosis.failure != Failure.LINK_CHOICE]
-        scenario = build_counterfactual(
-            self._run.run_config, undos + self.list_storage_limits().undos
-        )
+        undos += self.list_storage_limits().undos
+        scenario = build_counterfactual(self._run.run_config, undos)
         plan = resolve_plan(scenario.plan, scenario.settings)
         flows = [*map(_expire_at_deadline, plan.flows)] if counts_lateness else plan.flows
         return compute_path_bound(replace(plan, flows=flows), scenario.settings)

@@ -105,8 +105,8 @@ def _select_middle_bundle(ranges: Table) -> MissedBundle:
 def _list_groups(classifier: FailureClassifier, causes: ReplayCauses) -> Iterator[_Group]:
     run, remaining = classifier.run, find_missed(classifier.run)
     for item in causes.attributions:
-        examples = np.setdiff1d(item.submissions, item.substituted)
-        examples = select_submissions(remaining, examples if len(examples) else item.submissions)
+        indexes = np.setdiff1d(item.submissions, item.substituted)
+        examples = select_submissions(remaining, indexes if len(indexes) else item.submissions)
         yield _Group(
             item.undos[0].diagnosis,
             select_submissions(remaining, item.submissions),
@@ -167,9 +167,8 @@ def _merge_minor_causes(run: FinishedRun, groups: list[_Group]) -> Finding:
     ]
     ranges = concatenate_tables([group.ranges for group in groups], groups[0].ranges.column_names)
     merged = groups[0]._replace(ranges=ranges, attribution=None)
-    return _create_finding(
-        run, merged, Advice(format_count(len(groups), "smaller group"), evidence)
-    )
+    advice = Advice(format_count(len(groups), "smaller group"), evidence)
+    return _create_finding(run, merged, advice)
 
 
 def _list_observations(run: FinishedRun, diagnoses: list[Diagnosis]) -> Iterator[Finding]:
@@ -206,26 +205,26 @@ def list_findings(
     return [*findings, *_list_observations(run, [group.diagnosis for group in groups])]
 
 
+def _find_index(ranges: Table, bundle: MissedBundle) -> int:
+    """Return the number of submissions in `ranges` that precede `bundle`."""
+    own_counts = (bundle.sequence - ranges.first).clip(0, ranges.count)
+    earlier_counts = ranges.count * (ranges.stream < bundle.stream)
+    return int(np.where(ranges.stream == bundle.stream, own_counts, earlier_counts).sum())
+
+
 def describe_cause(
     classifier: FailureClassifier, bundle: MissedBundle, replay_seconds: float
 ) -> Advice:
     """Describe the cause of one undelivered or late submission."""
     run = classifier.run
     causes = attribute_misses(run, replay_seconds)
-    if causes.attributions:
-        ranges = find_missed(run)
-        preceding_counts = np.where(
-            ranges.stream == bundle.stream,
-            (bundle.sequence - ranges.first).clip(0, ranges.count),
-            ranges.count * (ranges.stream < bundle.stream),
-        )
-        index = preceding_counts.sum()
+    index = _find_index(find_missed(run), bundle) if causes.attributions else -1
     for item in causes.attributions:
         if index in item.submissions:
             advice = describe_attribution(classifier, causes, item, bundle)
             line = (
-                f"That replay recovers other bundles in the place of "
-                f"{format_bundle(run.plan, bundle)}, which arrives once earlier causes are undone too."
+                f"That replay recovers others in the place of {format_bundle(run.plan, bundle)}, "
+                "which needs the removal of other causes too."
             )
             return replace(advice, evidence=advice.evidence + [line] * (index in item.substituted))
     return describe_diagnosis(classifier, causes, classifier.diagnose_bundle(bundle), bundle)

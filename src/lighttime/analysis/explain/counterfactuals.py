@@ -165,9 +165,8 @@ def build_counterfactual(run_config: RunConfig, undos: Iterable[Undo]) -> Scenar
         scenario = change_schedule(scenario, _drop_updates)
     elif Failure.OUTDATED_PLAN in failures:
         scenario = replace(scenario, revisions=[])
-    faster, removed = (
-        _list_links(undos, item) for item in (Failure.NO_CAPACITY, Failure.LINK_CHOICE)
-    )
+    faster = _list_links(undos, Failure.NO_CAPACITY)
+    removed = _list_links(undos, Failure.LINK_CHOICE)
     if not (faster or removed):
         return scenario
     change = partial(_change_links, faster=faster, removed=removed)

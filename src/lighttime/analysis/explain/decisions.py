@@ -13,7 +13,6 @@ from lighttime.analysis.tables import (
     expand_ranges,
     search_rows,
     sort_table,
-    sum_groups,
 )
 from lighttime.ledger import schema
 
@@ -76,18 +75,3 @@ def list_decisions(run: RecordedRun, node: int, select_kind: RecordSource, seque
     is_resumed = is_continued & (ordered.reason == schema.QUEUED_RETRY) & np.roll(is_held, 1)
     is_held_again = is_continued & is_held & np.roll(is_resumed, 1)
     return sort_table(ordered[~(is_held_again | np.roll(is_held_again, -1))], "row")
-
-
-def measure_decisions(run: RecordedRun, node: int, select_kind: RecordSource) -> Table:
-    """Return the `peer`, `reason` and payload `size` of each record that applied to the bundles."""
-    queued = select_kind(schema.QUEUE)
-    tables = [queued.select_columns("peer", "reason", size=queued.count * queued.length)]
-    if len(queued) and len(run.read_records(schema.ROUTE, node)):
-        waits, routes = _match_routes(run, node, select_kind)
-        bounds = np.concatenate([waits.route_start, waits.route_start + waits.route_count])
-        counts, sizes = (
-            sum_groups(bounds, np.concatenate([values, -values]), len(routes) + 1).cumsum()[:-1]
-            for values in (waits.count, waits.count * waits.length)
-        )
-        tables.append(routes.select_columns("peer", "reason", size=sizes)[counts > 0])
-    return concatenate_tables(tables, ("peer", "reason", "size"))

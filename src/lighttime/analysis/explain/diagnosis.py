@@ -13,10 +13,10 @@ from lighttime.analysis.explain.route_choice import create_arrival_finder
 from lighttime.analysis.explain.trace import get_source
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
-from lighttime.analysis.tables import Table
+from lighttime.analysis.tables import BoolArray, Table
 from lighttime.ledger import schema
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
-from lighttime.plan.model import ContactTable
+from lighttime.plan.model import ContactTable, IntArray
 from lighttime.solvers.arrivals import FlowArrivals
 
 _LEDGER_FAILURES: Final = {
@@ -51,6 +51,45 @@ class FailureClassifier:
 
     def find_bundle_arrival(self, contacts: ContactTable, bundle: MissedBundle) -> int:
         return self.find_arrival(contacts, bundle.stream, bundle.destination, bundle.created)
+
+    def find_impossible(self, ranges: Table) -> BoolArray:
+        """Return which submissions of `ranges`, all of flows, a bound excludes under any plan."""
+        parts = []
+        for row in range(len(ranges)):
+            flow = self.run.plan.flows[ranges.stream[row]]
+            numbers = ranges.first[row] + np.arange(ranges.count[row])
+            is_late = ranges.outcome[row] == Outcome.DELIVERED.value
+            limits = flow.get_deadlines(numbers) if is_late else flow.get_lifetimes(numbers)
+            is_unroutable = self._find_unroutable(ranges.stream.item(row), numbers, limits)
+            ends = flow.source.node, flow.destination.node
+            is_oversized = self._find_small_store(*ends, size=ranges.size.item(row)) >= 0
+            parts.append(is_unroutable | is_oversized)
+        return np.concatenate(parts)
+
+    def _find_unroutable(self, stream: int, numbers: IntArray, limits: IntArray) -> BoolArray:
+        """The earliest arrival never decreases with the time of submission, so this bisects."""
+        plan, flow = self.run.plan, self.run.plan.flows[stream]
+        tables = {id(item): item for item in (plan.contacts, self.original_contacts)}.values()
+        times, destination = flow.get_times(numbers), flow.destination.node
+        due_times = np.minimum(times + limits, plan.end)
+        is_unroutable = np.zeros(len(numbers), bool)
+        pending = [(0, len(numbers))]
+        while pending:
+            start, end = pending.pop()
+            first, last = (
+                min(self.find_arrival(table, stream, destination, time) for table in tables)
+                for time in times[[start, end - 1]].tolist()
+            )
+            if first == last or first > due_times[start:end].max():
+                is_unroutable[start:end] = first > due_times[start:end]
+            elif last > due_times[start:end].min():
+                pending += [(start, (start + end) // 2), ((start + end) // 2, end)]
+        return is_unroutable
+
+    def _find_small_store(self, *nodes: int, size: int) -> int:
+        """Return the first of `nodes` that cannot store a submission of `size`, or -1."""
+        charge, plan = size + BUNDLE_STORAGE_OVERHEAD, self.run.plan
+        return next((node for node in nodes if charge > plan.nodes[node].storage_bytes), -1)
 
     def has_return_route(self, node: int, peer: int) -> bool:
         """Return whether a report or a custody signal from `peer` can ever reach `node`."""
@@ -143,10 +182,8 @@ class FailureClassifier:
             failure = Failure.SHORT_DEADLINE if bundle.is_late else Failure.SHORT_LIFETIME
             failure = Failure.UNREACHABLE if arrival > plan.end else failure
             return Diagnosis(failure, source, bundle.destination)
-        for node in () if bundle.is_late else (source, bundle.destination):
-            if bundle.size + BUNDLE_STORAGE_OVERHEAD > plan.nodes[node].storage_bytes:
-                return Diagnosis(Failure.OVERSIZED, node)
-        return None
+        node = self._find_small_store(source, bundle.destination, size=bundle.size)
+        return Diagnosis(Failure.OVERSIZED, node) if node >= 0 else None
 
     def _select_records(self, bundle: MissedBundle, kind: int) -> Table:
         """Return the records of `bundle` at its node."""

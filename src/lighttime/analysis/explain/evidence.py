@@ -11,12 +11,14 @@ from lighttime.analysis.explain.attribution import Attribution, ReplayCauses
 from lighttime.analysis.explain.counterfactuals import RATE_FACTOR, STORAGE_FAILURES, Undo
 from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.facts import (
+    describe_downtimes,
+    describe_hops,
     describe_storage,
     describe_storm,
     describe_wait,
     measure_volume,
 )
-from lighttime.analysis.explain.failure import Diagnosis, Failure, MissedBundle
+from lighttime.analysis.explain.failure import Diagnosis, Failure, MissedBundle, Visit
 from lighttime.analysis.explain.timers import find_timer_storms
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import format_percent, join_names
@@ -26,6 +28,8 @@ from lighttime.plan.units import describe_duration, describe_size, format_count
 from lighttime.scenario.reachability import list_policies
 
 _MAX_LISTED_COUNT: Final = 3
+_MAX_CHANGE_COUNT: Final = 8
+_MIN_SOLO_SHARE: Final = 0.9  # below this share of its gain alone, a title names the other causes
 _NODE_TITLES: Final = {
     Failure.RELAY_OVERFLOW: "Relay overflow at {}",
     Failure.DESTINATION_FULL: "Destination storage full at {}",
@@ -48,6 +52,15 @@ def _format_update_title(run: FinishedRun) -> str:
     return f"Plan update{'s' * (len(times) > 1)} at {join_names(times, _MAX_LISTED_COUNT)}"
 
 
+def _get_hop(run: FinishedRun, undo: Undo) -> tuple[int, int]:
+    link = undo.links[0]
+    return run.plan.link_source.item(link), run.plan.link_destination.item(link)
+
+
+def _select_main_direction(run: FinishedRun, undos: Sequence[Undo]) -> list[Undo]:
+    return [undo for undo in undos if _get_hop(run, undo) == _get_hop(run, undos[0])]
+
+
 def _find_pass(run: FinishedRun, undo: Undo) -> tuple[int, int]:
     """Return the planned pass that contains the outage `undo`."""
     passes = run.passes
@@ -57,7 +70,7 @@ def _find_pass(run: FinishedRun, undo: Undo) -> tuple[int, int]:
 
 
 def _describe_unplanned(run: FinishedRun, undo: Undo, start: int, end: int) -> list[str]:
-    hop, unplanned = (undo.diagnosis.node, undo.diagnosis.peer), run.run_config.unplanned
+    hop, unplanned = _get_hop(run, undo), run.run_config.unplanned
     if unplanned is None:
         return []
     return [
@@ -69,8 +82,8 @@ def _describe_unplanned(run: FinishedRun, undo: Undo, start: int, end: int) -> l
 
 def _format_outage_title(run: FinishedRun, undos: Sequence[Undo], is_moved: bool) -> str:
     undo = undos[0]
-    if len(undos) > 1:
-        return f"Outages on {run.format_hop(undo.diagnosis.node, undo.diagnosis.peer)}"
+    if len(_select_main_direction(run, undos)) > 1:
+        return f"Outages on {run.format_hop(*_get_hop(run, undo))}"
     start, end = _find_pass(run, undo)
     kind = "Interrupted" if undo.end < end else "Short"
     if (undo.start, undo.end) == (start, end):
@@ -136,13 +149,15 @@ def _describe_change(run: FinishedRun, undos: Sequence[Undo]) -> str:
         return "the updated plan known to all nodes from the start"
     if failure == Failure.PLAN_UPDATE:
         return "no plan update"
-    count = f" ({len(undos):,} times)" if len(undos) > 1 else ""
-    at = "" if count else f" at {run.format_time(undo.start)}"
+    periods = _select_main_direction(run, undos) if undo.links else undos
+    times = f" at {join_names((run.format_time(item.start) for item in periods), 2)}"
     if failure == Failure.NODE_DOWN:
-        return f"no downtime of {run.get_name(node)}{at}{count}"
-    hop = run.format_hop(node, peer)
+        return f"no downtime of {run.get_name(node)}{times}"
+    hop = run.format_hop(*_get_hop(run, undo))
+    if len(periods) < len(undos):
+        hop, times = f"{hop} or back", times * (len(periods) == 1)
     return {
-        Failure.OUTAGE: f"no outage on {hop}{at}{count}",
+        Failure.OUTAGE: f"no outage on {hop}{times}",
         Failure.REDUCED_RATE: f"the planned rate on {hop}",
         Failure.CHANGED_DELAY: f"the planned light time on {hop}",
         Failure.SEGMENT_LOSS: f"no segment loss on {hop}",
@@ -159,7 +174,9 @@ def _split_locations(undos: Sequence[Undo]) -> list[list[Undo]]:
 
 
 def _describe_changes(run: FinishedRun, undos: Sequence[Undo]) -> str:
-    return join_names(_describe_change(run, group) for group in _split_locations(undos))
+    texts = [_describe_change(run, group) for group in _split_locations(undos)]
+    omitted = [format_count(len(texts) - _MAX_CHANGE_COUNT, "other change")]
+    return " and ".join(texts[:_MAX_CHANGE_COUNT] + omitted * (len(texts) > _MAX_CHANGE_COUNT))
 
 
 def _describe_outages(run: FinishedRun, undos: Sequence[Undo]) -> Iterator[str]:
@@ -177,7 +194,7 @@ def _describe_next_contact(
     classifier: FailureClassifier, undo: Undo, bundle: MissedBundle
 ) -> Iterator[str]:
     """State when the hop is next planned after the outage `undo`, if that ended its pass."""
-    run, hop = classifier.run, (undo.diagnosis.node, undo.diagnosis.peer)
+    run, hop = classifier.run, _get_hop(classifier.run, undo)
     if not (rows := run.find_contacts(run.passes, hop, undo.end, run.plan.end)):
         yield "The plan has no later contact on this hop."
     elif (start := run.passes.start.item(rows[0])) > undo.end:
@@ -202,17 +219,14 @@ def _describe_largest_outage(run: FinishedRun, node: int, end: int) -> list[str]
 def _describe_hop_values(classifier: FailureClassifier, diagnosis: Diagnosis) -> Iterator[str]:
     run, hop = classifier.run, (diagnosis.node, diagnosis.peer)
     name, planned, actual = run.format_hop(*hop), run.plan.contacts, run.run_config.actual
-    planned_rows, rows = (
-        run.find_contacts(item, hop, 0, run.end_time) for item in (planned, actual)
-    )
+    rows = run.find_contacts(actual, hop, 0, run.end_time)
     if diagnosis.failure == Failure.REDUCED_RATE:
         sizes = [measure_volume(run, item, hop, 0, run.end_time) for item in (actual, planned)]
         yield f"The contacts of {name} had {format_percent(*sizes)} of their planned volume."
     elif diagnosis.failure == Failure.CHANGED_DELAY:
-        delays = actual.delay[rows].max(), planned.delay[planned_rows].max()
-        yield "The light time is up to {}, and the plan says {}.".format(
-            *map(describe_duration, delays)
-        )
+        planned_delay = planned.delay[run.find_contacts(planned, hop, 0, run.end_time)].max()
+        delay, planned_text = map(describe_duration, (actual.delay[rows].max(), planned_delay))
+        yield f"The light time is up to {delay}, and the plan says {planned_text}."
     else:
         yield f"{name} loses up to {100 * actual.loss[rows].max():.3g}% of its segments."
         reports = run.read_records(schema.FEEDBACK, hop[0])
@@ -237,7 +251,7 @@ def _describe_bound(causes: ReplayCauses) -> list[str]:
     if not (bound := causes.bound):
         return []
     deliverable, offered = map(describe_size, (bound.deliverable_bytes, bound.offered_bytes))
-    if bound.max_load >= 1:
+    if bound.max_load >= 1 or bound.deliverable_bytes >= bound.offered_bytes:
         return ["The capacity bound of the planned contacts admits all traffic that has a route."]
     return [
         f"The capacity bound of the planned contacts admits at most {deliverable} of {offered} in "
@@ -254,14 +268,21 @@ def _list_location_facts(
         case Failure.DEADLOCK:
             lines = [describe_storage(run, node)[0] for node in (diagnosis.node, diagnosis.peer)]
             return ["Each held bundles for which the other had no storage.", *lines]
+        case Failure.STORAGE_LIMIT:
+            return describe_storage(run, diagnosis.node) + describe_wait(classifier, bundle)
         case failure if failure in STORAGE_FAILURES:
             outages = _describe_largest_outage(run, diagnosis.node, due_time)
-            return describe_storage(run, diagnosis.node) + outages
+            visit = Visit(diagnosis.node, -1, 0, due_time, 0)
+            period = f"Until {run.format_time(due_time)}"
+            hops = describe_hops(run, visit, bundle.destination, period)
+            is_sender = diagnosis.node != bundle.destination
+            return [*describe_storage(run, diagnosis.node), *(outages or hops if is_sender else ())]
         case Failure.TIMER_STORM:
             return describe_storm(run, next(iter(find_timer_storms(run).values())))
         case Failure.NODE_DOWN:
-            return _describe_downtimes(run, diagnosis.node, [undo.start for undo in undos])
+            return describe_downtimes(run, [diagnosis.node], [(undo.start,) * 2 for undo in undos])
         case Failure.OUTAGE:
+            undos = _select_main_direction(run, undos)
             lines = [*_describe_outages(run, undos)]
             lines += _describe_unplanned(run, undos[0], bundle.created, due_time)
             last = max(undos, key=lambda undo: undo.end)
@@ -273,28 +294,16 @@ def _list_location_facts(
     return _describe_bound(causes) + describe_wait(classifier, bundle)
 
 
-def _describe_downtimes(run: FinishedRun, node: int, times: Sequence[int]) -> list[str]:
-    """Describe the downtimes of `node` that contain one of `times`."""
-    return [
-        f"{run.get_name(node)} was down {run.format_interval(crash.time, end)}."
-        for crash in run.run_config.crashes
-        for end in [crash.time + crash.downtime]
-        if crash.node == node and any(crash.time <= time <= end for time in times)
-    ][:_MAX_LISTED_COUNT]
-
-
 def describe_attribution(
     classifier: FailureClassifier, causes: ReplayCauses, item: Attribution, bundle: MissedBundle
 ) -> Advice:
     """Describe a cause that replays show; `bundle` is one of its submissions."""
     run = classifier.run
     gain = describe_size(item.size)
-    result = f"Tested: a replay with {_describe_changes(run, item.undos)} recovers {gain}"
-    lines = [f"{result}."]
+    lines = [f"Tested: a replay with {_describe_changes(run, item.undos)} recovers {gain}."]
     if item.context:
-        lines = [
-            f"{result} more than one without, if both have {_describe_changes(run, item.context)}."
-        ]
+        context = _describe_changes(run, item.context)
+        lines.append(f"That replay, and the one that it is compared with, also have {context}.")
     if item.context and item.solo_size is not None:
         lines.append(f"Without those other changes, it recovers {describe_size(item.solo_size)}.")
     if not causes.is_reproduced:
@@ -307,7 +316,12 @@ def describe_attribution(
     due_time = classifier.get_due_time(bundle)
     is_moved = bool(_describe_unplanned(run, item.undos[0], bundle.created, due_time))
     facts = _list_location_facts(classifier, causes, item.undos, bundle)
-    return Advice(_format_title(run, item.undos, is_moved), [*facts, *lines])
+    title = _format_title(run, item.undos, is_moved)
+    if (item.solo_size or 0) < _MIN_SOLO_SHARE * item.size and item.context:
+        first, *others = _split_locations(item.context)
+        other = f"{len(others) + 1} other conditions" if others else _format_title(run, first)
+        title += f" (jointly with: {other})"
+    return Advice(title, [*dict.fromkeys(facts), *lines])
 
 
 def _describe_missing_route(
@@ -364,22 +378,18 @@ def describe_diagnosis(
         case Failure.UNREACHABLE | Failure.SHORT_LIFETIME | Failure.SHORT_DEADLINE:
             return _describe_missing_route(classifier, diagnosis, bundle)
         case Failure.PLAN_UPDATE:
-            line = (
-                f"The original plan has a route in time for {bundle_id}; the updated one has none."
-            )
+            line = f"The first plan has a route in time for {bundle_id}; the updated one has none."
             return Advice(_format_update_title(run), [line])
         case Failure.EXPIRED_BACKLOG:
             age = describe_duration(-classifier.get_due_time(bundle))
-            line = (
-                f"The lifetime of the backlog row {bundle_id} had ended {age} before the run began."
-            )
+            line = f"The backlog row {bundle_id} had expired {age} before the run began."
             return Advice(f"{failure.value} at {name}", [line])
         case Failure.OVERSIZED:
             budget = describe_size(run.plan.nodes[diagnosis.node].storage_bytes)
             line = f"{bundle_id} has {describe_size(bundle.size)}, and {name} stores {budget}."
             return Advice(f"Submission larger than the storage of {name}", [line])
         case Failure.NODE_DOWN:
-            lines = _describe_downtimes(run, diagnosis.node, [bundle.created])
+            lines = describe_downtimes(run, [diagnosis.node], [(bundle.created, bundle.created)])
             return Advice(f"{name} was down", [*lines, f"It therefore refused {bundle_id}."])
         case Failure.NOT_RECEIVED:
             return Advice(

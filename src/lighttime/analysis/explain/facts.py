@@ -10,7 +10,7 @@ from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.failure import MissedBundle, Visit
 from lighttime.analysis.explain.timers import TimerStorm
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_percent
+from lighttime.analysis.formatting import format_percent, join_names
 from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.analysis.summary import CAUSE_DESCRIPTIONS
 from lighttime.ledger import schema
@@ -23,7 +23,7 @@ from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
 # Senders count their bytes in flight, so they stop before a node reaches its limit.
 _FULL_FRACTION: Final = 0.95
 _MIN_REPORTED_RESERVE_FRACTION: Final = 0.1
-_MAX_HOP_COUNT: Final = 3
+_MAX_LINE_COUNT: Final = 3  # of each kind
 _BITS_PER_BYTE: Final = 8
 
 
@@ -34,12 +34,13 @@ def _compute_shared_limit(run: FinishedRun, node: int) -> int:
 
 
 def is_store_full(run: FinishedRun, node: int) -> bool:
-    """Return whether `node` ever lacked space for one more of the largest submissions."""
+    """Return whether `node` ever lacked space for one more of the largest bundles."""
     peak = run.summary.nodes[node].peak_storage_bytes
     if 4 * peak < run.plan.nodes[node].storage_bytes:
         return False
     limit = _compute_shared_limit(run, node)
     largest_size = int(get_flow_table(run.plan).max_sizes.max(initial=0))
+    largest_size = min(largest_size, run.run_config.settings.max_bundle_size)
     return peak >= max(limit // 2, round(_FULL_FRACTION * limit) - largest_size, 1)
 
 
@@ -93,26 +94,39 @@ def describe_storm(run: FinishedRun, storm: TimerStorm) -> list[str]:
     return lines
 
 
-def describe_hops(run: FinishedRun, visit: Visit) -> Iterator[str]:
+def describe_hops(run: FinishedRun, visit: Visit, destination: int, period: str) -> Iterator[str]:
     """Describe the use of the largest hops from the node of `visit`, and of its next hop."""
     plan, node, window = run.plan, visit.node, (visit.start, visit.end)
     peers = np.unique(plan.link_destination[plan.get_outbound_links(node)]).tolist()
+    peers = [peer for peer in peers if peer == destination or plan.nodes[peer].transit]
     planned = {peer: measure_volume(run, plan.contacts, (node, peer), *window) for peer in peers}
     peers.sort(key=lambda peer: (peer != visit.peer, -planned[peer]))
-    for peer in [peer for peer in peers if planned[peer]][:_MAX_HOP_COUNT]:
+    for peer in [peer for peer in peers if planned[peer]][:_MAX_LINE_COUNT]:
         hop, contacts = (node, peer), run.run_config.actual
         sizes = _measure_sent_size(run, hop, *window), measure_volume(run, contacts, hop, *window)
         sent, actual = map(describe_size, sizes)
-        text = (
-            f"In that time {run.format_hop(*hop)} sent {sent} on contacts that can carry {actual}"
-        )
+        text = f"{period} {run.format_hop(*hop)} sent {sent} on contacts that can carry {actual}"
         if actual != describe_size(planned[peer]):
             text += f" of the planned {describe_size(planned[peer])}"
         if loss := contacts.loss[run.find_contacts(contacts, hop, *window)].max(initial=0):
             text += f", with a segment loss of up to {100 * loss:.3g}%"
         yield f"{text}."
     if visit.start < visit.end and not any(planned.values()):
-        yield f"{run.get_name(node)} had no planned contact in that time."
+        yield f"{period} {run.get_name(node)} had no onward contact."
+
+
+def describe_downtimes(
+    run: FinishedRun, nodes: list[int], periods: list[tuple[int, int]]
+) -> list[str]:
+    """Describe the first downtimes of `nodes` that touch one of `periods`."""
+    lines = []
+    for crash in run.run_config.crashes:
+        restart = crash.time + crash.downtime
+        overlaps = (crash.time <= end and start <= restart for start, end in periods)
+        if crash.node in nodes and any(overlaps):
+            interval = run.format_interval(crash.time, restart)
+            lines.append(f"{run.get_name(crash.node)} was down {interval}.")
+    return lines[:_MAX_LINE_COUNT]
 
 
 def describe_wait(classifier: FailureClassifier, bundle: MissedBundle) -> list[str]:
@@ -121,23 +135,21 @@ def describe_wait(classifier: FailureClassifier, bundle: MissedBundle) -> list[s
     visit = classifier.find_main_visit(bundle)
     name, bundle_id = run.get_name(visit.node), format_bundle(run.plan, bundle)
     interval = run.format_interval(visit.start, visit.end)
+    period = "In that time"
     if bundle.is_late:
         lines = [f"{bundle_id} waited longest at {name}, {interval}."]
     elif bundle.outcome == Outcome.REFUSED:
         reason = CAUSE_DESCRIPTIONS[bundle.cause.name.lower()]
-        lines = [f"{name} refused {bundle_id}, because {reason}. Its traffic was offered {interval}."]
+        lines = [f"{name} refused {bundle_id} at {run.format_time(visit.end)}: {reason}."]
+        period = "Until then"
     else:
         state = CAUSE_DESCRIPTIONS[classifier.locate_missing_fragment(bundle).cause.name.lower()]
         lines = [f"{bundle_id} was at {name} {interval}. Its last state: {state}."]
-    lines += describe_hops(run, visit)
+    lines += describe_hops(run, visit, bundle.destination, period)
+    visits = classifier.list_visits(bundle)
+    if visits[0].depth >= 2 * len(names := {run.get_name(item.node) for item in visits}):
+        lines.append(f"It made {visits[0].depth:,} hops among {join_names(sorted(names))}.")
     nodes = [visit.node, *run.plan.get_neighbors(visit.node)]
-    lines += [
-        f"{run.get_name(crash.node)} was down "
-        f"{run.format_interval(crash.time, crash.time + crash.downtime)}."
-        for crash in run.run_config.crashes
-        if crash.node in nodes
-        and crash.time <= visit.end
-        and visit.start < crash.time + crash.downtime
-    ][:_MAX_HOP_COUNT]
+    lines += describe_downtimes(run, nodes, [(visit.start, visit.end)])
     full_nodes = [node for node in nodes if is_store_full(run, node)]
-    return lines + [describe_storage(run, node)[0] for node in full_nodes[:_MAX_HOP_COUNT]]
+    return lines + [describe_storage(run, node)[0] for node in full_nodes[:_MAX_LINE_COUNT]]
