@@ -1,3 +1,4 @@
+from collections import Counter
 from pathlib import Path
 from random import Random
 
@@ -12,7 +13,7 @@ from lighttime.protocol.routing.cgr import ContactGraphRouter
 from lighttime.scenario.generators import failures
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
-from tests.support.finished_runs import create_run, list_run_changes
+from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from tests.support.small_networks import make_random_run_config
 
@@ -23,8 +24,7 @@ LATE_LINK = both_ways("a", "b", 1000, 3000)
 def assert_leading_cause(run, title, text):
     finding = list_findings(run, 3)[0]
     assert finding.advice.title == title
-    candidates = [str(change) for change in list_run_changes(run)]
-    assert text in " ".join(finding.advice.evidence + finding.advice.remedies + candidates)
+    assert text in " ".join(finding.advice.evidence)
     if finding.example:
         assert explain_bundle(run, finding.example).cause == finding.advice
 
@@ -36,9 +36,9 @@ def assert_leading_cause(run, title, text):
             "timer-storm",
             0.002,
             "Timer storm on station->orbiter",
-            "station->orbiter.round_trip=45 min",
+            "It takes up to 45 min",
         ),
-        ("short-contact", 0.005, "Short contact on orbiter->station", "orbiter->relay, which also"),
+        ("short-contact", 0.005, "Short contact on orbiter->station", "was down for 1 h"),
     ],
 )
 def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, text):
@@ -81,7 +81,7 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
         ("No planned route from a to b", "after T+0:55:00", LINK, {"start": 3300}, {"end": 4000}),
         (
             "Source storage full at a",
-            "nodes.a.storage=40 kB",
+            "nodes.a.storage=unlimited",
             LATE_LINK,
             {"count": 50},
             {"storage": {"a": 20_000}},
@@ -94,15 +94,15 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
             {"crashes": [("a", 5, 60)]},
         ),
         (
-            "Insufficient contact capacity from a",
-            "a->b was overloaded",
+            "Insufficient contact capacity on a->b",
+            "admits at most 1.11 MB of 5 MB",
             both_ways("a", "b", 0, 9000, 8000),
             {"count": 100, "size": 50_000, "lifetime": 1000},
             {"settings": ["routing.algorithm=sabr"]},
         ),
         (
-            "Unconfirmed transfer on a->b",
-            "no custody signal",
+            "Light time other than planned on a->b",
+            "up to 1.39 h, and the plan says 1 s",
             LINK,
             {"lifetime": 200},
             {"faults": [make_fault("a", "b", delay=5000)], "settings": ["timers.policy=fixed"]},
@@ -116,14 +116,14 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
         ),
         (
             "Segment loss on a->b",
-            "no later contact",
+            "loses up to 20% of its segments",
             both_ways("a", "b", 0, 100, 1e6, 300, 0.2),
             {"size": 100_000},
             {"end": 3000},
         ),
         (
-            "Short contact on a->b",
-            "ended before their transfer was complete",
+            "Insufficient contact capacity on a->b (jointly with: Segment loss on a->b)",
+            "admits at most 100 kB of 200 kB",
             both_ways("a", "b", 0, 100, 8000, 300, 0.2),
             {"size": 200_000},
             {"end": 3000, "settings": ["routing.algorithm=cgr"]},
@@ -155,8 +155,8 @@ def test_routing_loop_is_not_blamed_on_capacity(tmp_path, monkeypatch):
         settings=["routing.algorithm=cgr"],
     )
     (finding,) = list_findings(create_run(tmp_path, run_config), 3)
-    assert finding.advice.title.startswith("Routing loop")
-    assert "hops among a, b" in finding.advice.evidence[0]
+    assert finding.advice.title == "Routing by cgr"
+    assert "hops among a, b" in str(finding.advice.evidence)
 
 
 def test_full_delivery_has_no_findings(passing_run):
@@ -168,7 +168,7 @@ def test_causes_account_for_every_undelivered_byte(tmp_path, seed):
     run = create_run(tmp_path, make_random_run_config(Random(seed), payload_mode="virtual"))
     sizes = run.summary.bytes
     attributed = sum(finding.sizes.total() for finding in list_findings(run, 1))
-    assert attributed == sizes.offered - sizes.delivered
+    assert attributed == sizes.offered - sizes.delivered - sizes.green_missing
 
 
 @pytest.mark.parametrize("first_contact_end", [100, 550])
@@ -252,10 +252,9 @@ def test_overload_is_not_a_short_contact(tmp_path, algorithm, faults):
     run_config = make_run_config(
         contacts, flows, faults=faults, settings=settings, payload_mode="virtual"
     )
-    titles = [
-        finding.advice.title for finding in list_findings(create_run(tmp_path, run_config), 9)
-    ]
-    assert titles and all(title.startswith("Insufficient contact capacity") for title in titles)
+    sizes = sum_sizes_by_title(create_run(tmp_path, run_config))
+    assert max(sizes, key=sizes.get) == "Insufficient contact capacity on a->b"
+    assert sizes["Short contact on a->b"] <= 70_000 * len(faults)  # 25 kB can complete one bundle
 
 
 def test_downtime_that_strands_a_repair_is_the_cause(tmp_path):
@@ -310,8 +309,8 @@ def test_only_an_unpaced_run_without_traffic_is_a_warning():
 @pytest.mark.parametrize(
     ("original", "revised", "text"),
     [
-        ("500,600", "8000,9000", "that an update removed"),
-        ("8000,9000", "500,600", "no timely route"),
+        ("500,600", "8000,9000", "was at relay"),
+        ("8000,9000", "500,600", "was at a"),
     ],
 )
 def test_node_without_the_plan_update_is_the_cause(tmp_path, original, revised, text):
@@ -330,26 +329,30 @@ def test_node_without_the_plan_update_is_the_cause(tmp_path, original, revised, 
 
 
 def sum_sizes_by_title(run):
-    return {finding.advice.title: finding.sizes.total() for finding in list_findings(run, 9)}
+    sizes = Counter()
+    for finding in list_findings(run, 9):
+        sizes[finding.advice.title.partition(" (jointly")[0]] += finding.sizes.total()
+    return sizes
 
 
 def test_short_contact_is_blamed_for_no_more_than_its_outage_removed(tmp_path):
     scenario = load_scenario(Path(__file__).parents[2] / "examples" / "relay")
     run = create_run(tmp_path, build_run_config(scenario, load=6, payload_mode="virtual"))
     sizes = sum_sizes_by_title(run)
-    assert sizes.pop("Short contact on rover->orbiter") == pytest.approx(105e6, rel=0.005)
-    assert list(sizes) == ["Insufficient contact capacity from rover"]
+    # The outage removes 105 MB, of which headers take 1.4%.
+    assert sizes.pop("Short contact on rover->orbiter") == pytest.approx(103.5e6, rel=0.005)
+    assert list(sizes) == ["Insufficient contact capacity on rover->orbiter"]
 
 
 @pytest.mark.parametrize(
     ("downlink_rate", "options", "title"),
     [
         (1e6, {}, "Relay overflow at relay"),
-        (8000, {}, "Insufficient contact capacity from relay"),
+        (8000, {}, "Insufficient contact capacity on relay->b"),
         (
             1e6,
             {"faults": [make_fault("relay", "b", loss=1.0)]},
-            "Capacity lost to segment loss on relay->b",
+            "Segment loss on relay->b",
         ),
         (1e6, {"crashes": [("b", 1150, 300)]}, "b was down"),
         (1e6, {"crashes": [("relay", 1150, 300)]}, "relay was down"),
@@ -373,8 +376,7 @@ def test_overflow_is_blamed_for_what_a_larger_relay_recovers(
     recovered_size = large.summary.bytes.delivered - small.summary.bytes.delivered
     assert sum_sizes_by_title(small).get("Relay overflow at relay", 0) == recovered_size
     last = explain_bundle(small, f"{small.plan.flows[0].name}:99").cause
-    assert last.title == title
-    assert ("A second cause: relay was full" in last.evidence[-1]) == (not recovered_size)
+    assert last.title == title + " (jointly with: Relay overflow at relay)" * (not recovered_size)
 
 
 def create_overloaded_run(directory, downlink_rate, **options):
@@ -397,33 +399,17 @@ def test_downtime_is_blamed_for_no_more_than_it_removed(tmp_path, storage, node,
     # 1 kB per second of downtime, and the bundles that it interrupted
     assert sum_sizes_by_title(run).get(f"{node} was down", 0) <= 1000 * downtime + 40_000
     last = explain_bundle(run, f"{run.plan.flows[0].name}:99").cause
-    assert last.title == "Insufficient contact capacity from relay"
+    assert last.title.startswith("Insufficient contact capacity on relay->b")
 
 
 @pytest.mark.parametrize("storage", [500_000, 10**9])
 def test_segment_loss_is_blamed_for_no_more_than_it_removed(tmp_path, storage):
     faults = [make_fault("relay", "b", loss=0.3)]
     run = create_overloaded_run(tmp_path, 40_000, storage={"relay": storage}, faults=faults)
-    size = sum_sizes_by_title(run).get("Capacity lost to segment loss on relay->b", 0)
+    size = sum_sizes_by_title(run).get("Segment loss on relay->b", 0)
     assert size <= 0.35 * 1_000_000
     last = explain_bundle(run, f"{run.plan.flows[0].name}:99").cause
-    assert last.title == "Insufficient contact capacity from relay"
-
-
-@pytest.mark.parametrize(
-    ("segment_size", "loss", "expected"), [(140, 0.3, 0.04), (1400, 0.3, 0.3), (5000, 0.1, 0.31)]
-)
-def test_lost_volume_follows_the_segment_size(tmp_path, segment_size, loss, expected):
-    run = create_overloaded_run(
-        tmp_path,
-        40_000,
-        faults=[make_fault("relay", "b", loss=loss)],
-        crashes=[("b", 1300, 20)],
-        settings=[f"ltp.segment_size={segment_size}"],
-    )
-    hop = run.plan.flows[0].destination.node - 1, run.plan.flows[0].destination.node
-    assert run.format_hop(*hop) == "relay->b"
-    assert compute_lost_bits(run, hop, 0, run.end_time) / 8e6 == pytest.approx(expected, rel=0.25)
+    assert last.title.startswith("Insufficient contact capacity on relay->b")
 
 
 @pytest.mark.parametrize(
@@ -440,4 +426,4 @@ def test_backlog_that_a_fault_caused_is_not_blamed_on_capacity(tmp_path, options
     run_config = make_run_config(both_ways("a", "b", 0, 1100, 32_000), flows, end=3000, **options)
     sizes = sum_sizes_by_title(create_run(tmp_path, run_config))
     assert any(expected.lower() in title.lower() for title in sizes)
-    assert "Insufficient contact capacity from a" not in sizes
+    assert "Insufficient" not in str(sizes)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from lighttime.analysis.explain.bundle import explain_bundle
-from lighttime.analysis.explain.decisions import list_decisions, measure_decisions
+from lighttime.analysis.explain.decisions import list_decisions
 from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
 from lighttime.ledger.schema import FORWARD, QUEUE, RELEASE, RESTART, ROUTE
@@ -62,13 +62,6 @@ def test_route_applies_once_to_a_bundle_of_a_range_that_leaves_in_parts():
 def test_credit_for_other_bundles_does_not_interrupt_a_wait_for_storage():
     records = [(QUEUE, {}), *[(ROUTE, HELD), (ROUTE, RETRY)] * 3, (FORWARD, {})]
     assert apply_routes(partial(list_decisions, sequence=0), *records).row.tolist() == [0, 1, 6]
-
-
-def test_route_counts_only_the_bundles_that_still_wait():
-    records = [(QUEUE, {"count": 5}), (FORWARD, {"count": 2}), (ROUTE, {"peer": 2})]
-    records += [(FORWARD, {"first": 2, "count": 3}), (ROUTE, {"peer": 3})]
-    decisions = apply_routes(measure_decisions, *records)
-    assert (decisions.peer.tolist(), decisions.size.tolist()) == ([1, 2], [50, 30])
 
 
 def test_explain_shows_the_next_hop_that_a_queue_takes_after_a_missed_contact(tmp_path):

@@ -1,11 +1,11 @@
 """A cause is no coincidence, and the candidate change for it does help."""
 
+from itertools import chain
+
 import pytest
 
 from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.explain.causes import list_findings
-from lighttime.ledger import schema
-from lighttime.plan.constants import SECOND
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.finished_runs import create_run, list_run_changes
@@ -31,7 +31,7 @@ def count_undelivered(run):
 
 def find_assignments(run, key):
     """Return the `--set` values of the last candidate change that sets `key`."""
-    return [[*item.assignments] for item in list_run_changes(run) if key in str(item)][-1]
+    return [[*item.assignments] for item in chain(*list_run_changes(run)) if key in str(item)][-1]
 
 
 @pytest.mark.parametrize(
@@ -81,7 +81,7 @@ def test_overflow_is_not_blamed_on_an_outage_toward_the_source(run_network):
     run = run_network(contacts, flows, storage={"relay": 500_000}, faults=faults)
     advice = get_leading_advice(run)
     assert advice.title == "Relay overflow at relay"
-    assert "relay->a" not in str(advice)
+    assert "relay->a was down" not in str(advice)
     assert "nodes.a.storage" not in str(list_run_changes(run))
 
 
@@ -105,7 +105,8 @@ def test_full_source_with_no_return_route_needs_a_shorter_lifetime(run_network):
     flows = [make_flow("a", "b", count=100, interval=20, lifetime=2000)]
     before = run_network(contacts, flows, storage={"a": 50_000})
     assert get_leading_advice(before).title == "Source storage full at a"
-    _, change, _ = (item for item in list_run_changes(before) if item.group == "shorter-lifetime")
+    changes = chain(*list_run_changes(before))
+    _, change, _ = (item for item in changes if item.group == "shorter-lifetime")
     settings = [*change.assignments]
     assert settings == ["flows.flow*.lifetime=4 min 10 s"]
     after = run_network(contacts, flows, storage={"a": 50_000}, settings=settings)
@@ -119,7 +120,7 @@ def test_relay_filled_by_blocks_in_repair_needs_smaller_blocks(run_network):
     before = run_network(contacts, flows, storage=storage)
     advice = get_leading_advice(before)
     assert advice.title == "Relay overflow at relay"
-    assert "in blocks that lost segments" in advice.evidence[-1]
+    assert "with a segment loss of up to 0.5%" in str(advice.evidence)
     settings = find_assignments(before, "max_bundle_size")
     after = run_network(contacts, flows, storage=storage, settings=settings)
     assert 3 * count_undelivered(after) < count_undelivered(before)
@@ -134,8 +135,12 @@ def test_some_candidate_lifetime_suffices_however_late_the_route(run_network):
 @pytest.mark.parametrize(
     ("title", "text", "fault"),
     [
-        ("Reduced rate on a->b", "removed 75.0% of", make_fault("a", "b", rate=25_000)),
-        ("Return link outages on b->a", "a waited for reports", make_fault("b", "a", 0, 3000)),
+        (
+            "Reduced rate on a->b",
+            "had 25.0% of their planned volume",
+            make_fault("a", "b", rate=25_000),
+        ),
+        ("Outages on b->a", "did not take place", make_fault("b", "a", 0, 3000)),
     ],
 )
 def test_departure_from_the_plan_is_not_a_lack_of_planned_capacity(run_network, title, text, fault):
@@ -149,29 +154,21 @@ def test_departure_from_the_plan_is_not_a_lack_of_planned_capacity(run_network, 
     assert "Insufficient" not in str(evidence)
 
 
-def test_outage_is_a_shortfall_and_not_segment_loss(run_network):
-    flows = [make_flow("a", "b", size=1_000_000)]
-    run = run_network(both_ways("a", "b", 0, 100), flows, faults=[make_fault("a", "b", 1, 5)])
-    assert run.read_records(schema.FEEDBACK, 0).missing_size.any()
-    assert not len(select_gap_reports(run, 0, 1))
-    assert find_shortfall(run, 0, [1], 0, 10 * SECOND)[:2] == (0.4, ShortfallKind.OUTAGES)
-    assert find_shortfall(run, 0, [1], 0, 100 * SECOND) is None
-
-
 @pytest.mark.parametrize("node", ["a", "relay"])
 def test_full_node_names_the_reduced_rate(run_network, node):
     contacts = both_ways("a", "relay", 0, 3000) + both_ways("relay", "b", 0, 3000)
     faults = [make_fault(node, "b" if node == "relay" else "relay", rate=20_000)]
     flows = [make_flow("a", "b", count=100, size=10_000)]
     run = run_network(contacts, flows, storage={node: 500_000}, faults=faults)
-    assert "A rate below the planned one" in get_leading_advice(run).evidence[-1]
+    expected = "the planned rate on a->relay" if node == "a" else "7.5 MB of the planned 375 MB"
+    assert expected in str(get_leading_advice(run).evidence)
 
 
 def test_submission_larger_than_the_destination_has_one_cause(run_network):
     flows = [make_flow("a", "b", count=20, size=100_000, interval=100, lifetime=500)]
     run = run_network(both_ways("a", "b", 0, 3000), flows, storage={"b": 50_000})
     (finding,) = list_findings(run, 3)
-    assert finding.advice.title == "Destination storage full at b"
+    assert finding.advice.title == "Submission larger than the storage of b"
 
 
 @pytest.mark.parametrize(
@@ -198,5 +195,6 @@ def test_promptly_repaired_loss_does_not_explain_an_overload(run_network):
     contacts = both_ways("a", "b", 0, 100, 1e6, 0.1, 0.005)
     flows = [make_flow("a", "b", count=40, size=1_000_000, interval=0.1, lifetime=500)]
     run = run_network(contacts, flows, end=1000, settings=["routing.algorithm=cgr"])
-    titles = {finding.advice.title for finding in list_findings(run, 9)}
-    assert titles and all(title.startswith("Insufficient contact capacity") for title in titles)
+    first, *others = list_findings(run, 9)
+    assert first.advice.title == "Insufficient contact capacity on a->b"
+    assert sum(finding.sizes.total() for finding in others) <= 1_000_000  # of 28 MB

@@ -22,7 +22,7 @@ from lighttime.analysis.explain.evidence import (
     describe_diagnosis,
     format_storm_title,
 )
-from lighttime.analysis.explain.facts import describe_storage, describe_storm, is_store_full
+from lighttime.analysis.explain.facts import describe_full_sender, describe_storm, is_store_full
 from lighttime.analysis.explain.failure import Diagnosis, Failure, MissedBundle
 from lighttime.analysis.explain.timers import find_timer_storms
 from lighttime.analysis.explain.undelivered import (
@@ -183,7 +183,8 @@ def _list_observations(run: FinishedRun, diagnoses: list[Diagnosis]) -> Iterator
         if is_store_full(run, node) and (run.read_records(schema.FORWARD, node).depth > 1).any()
     )
     if Failure.RELAY_OVERFLOW not in failures and (relay := next(full_relays, None)) is not None:
-        advice = Advice(f"Relay overflow at {run.get_name(relay)}", describe_storage(run, relay))
+        evidence = describe_full_sender(run, relay, -1, run.reached_time)
+        advice = Advice(f"Relay overflow at {run.get_name(relay)}", evidence)
         yield Finding(Diagnosis(Failure.RELAY_OVERFLOW, relay), advice)
 
 

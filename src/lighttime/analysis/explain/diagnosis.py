@@ -129,7 +129,7 @@ class FailureClassifier:
         if bundle.outcome == Outcome.REFUSED:
             return [Visit(bundle.node, -1, 0, max(0, bundle.created), 0)]
         bundle = self.locate_missing_fragment(bundle)
-        node, peer, end = bundle.node, bundle.peer, min(bundle.expiry, self.run.end_time)
+        node, peer, end = bundle.node, bundle.peer, min(bundle.expiry, self.run.reached_time)
         visits = []
         limit = NEVER
         while node >= 0:

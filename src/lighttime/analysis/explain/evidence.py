@@ -12,18 +12,17 @@ from lighttime.analysis.explain.counterfactuals import RATE_FACTOR, STORAGE_FAIL
 from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.facts import (
     describe_downtimes,
-    describe_hops,
+    describe_full_sender,
     describe_storage,
     describe_storm,
     describe_wait,
     measure_volume,
 )
-from lighttime.analysis.explain.failure import Diagnosis, Failure, MissedBundle, Visit
+from lighttime.analysis.explain.failure import Diagnosis, Failure, MissedBundle
 from lighttime.analysis.explain.timers import find_timer_storms
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import format_percent, join_names
 from lighttime.ledger import schema
-from lighttime.plan.constants import SECOND
 from lighttime.plan.units import describe_duration, describe_size, format_count
 from lighttime.scenario.reachability import list_policies
 
@@ -70,13 +69,13 @@ def _find_pass(run: FinishedRun, undo: Undo) -> tuple[int, int]:
 
 
 def _describe_unplanned(run: FinishedRun, undo: Undo, start: int, end: int) -> list[str]:
-    hop, unplanned = _get_hop(run, undo), run.run_config.unplanned
-    if unplanned is None:
+    unplanned = run.run_config.unplanned
+    if unplanned is None or undo.diagnosis.failure != Failure.OUTAGE:
         return []
     return [
         f"The actual contact {run.format_interval(unplanned.start[row], unplanned.end[row])} lies "
         "outside the plan, so nothing was sent in it."
-        for row in run.find_contacts(unplanned, hop, start, end)[:1]
+        for row in run.find_contacts(unplanned, _get_hop(run, undo), start, end)[:1]
     ]
 
 
@@ -205,17 +204,6 @@ def _describe_next_contact(
         yield f"The hop's next contact starts at {run.format_time(start)}{example}."
 
 
-def _describe_largest_outage(run: FinishedRun, node: int, end: int) -> list[str]:
-    """Describe the outage from `node` that removed the most volume before `end`."""
-    outages = run.outages
-    seconds = (outages.end.clip(max=end) - outages.start).clip(0) / SECOND
-    volumes = seconds * outages.rate * (run.plan.link_source[outages.link] == node)
-    if not volumes.any():
-        return []
-    row = int(volumes.argmax())
-    return [f"{run.format_link(outages.link[row])} {run.describe_outage(row)}."]
-
-
 def _describe_hop_values(classifier: FailureClassifier, diagnosis: Diagnosis) -> Iterator[str]:
     run, hop = classifier.run, (diagnosis.node, diagnosis.peer)
     name, planned, actual = run.format_hop(*hop), run.plan.contacts, run.run_config.actual
@@ -270,13 +258,10 @@ def _list_location_facts(
             return ["Each held bundles for which the other had no storage.", *lines]
         case Failure.STORAGE_LIMIT:
             return describe_storage(run, diagnosis.node) + describe_wait(classifier, bundle)
-        case failure if failure in STORAGE_FAILURES:
-            outages = _describe_largest_outage(run, diagnosis.node, due_time)
-            visit = Visit(diagnosis.node, -1, 0, due_time, 0)
-            period = f"Until {run.format_time(due_time)}"
-            hops = describe_hops(run, visit, bundle.destination, period)
-            is_sender = diagnosis.node != bundle.destination
-            return [*describe_storage(run, diagnosis.node), *(outages or hops if is_sender else ())]
+        case Failure.DESTINATION_FULL:
+            return describe_storage(run, diagnosis.node)
+        case Failure.RELAY_OVERFLOW | Failure.SOURCE_FULL:
+            return describe_full_sender(run, diagnosis.node, bundle.destination, due_time)
         case Failure.TIMER_STORM:
             return describe_storm(run, next(iter(find_timer_storms(run).values())))
         case Failure.NODE_DOWN:
@@ -406,7 +391,7 @@ def describe_diagnosis(
         case Failure.STOPPED:
             return Advice(
                 "The run was stopped with bundles in transit",
-                [f"It omits the plan time {run.format_interval(run.end_time, run.plan.end)}."],
+                [f"It omits the time {run.format_interval(run.reached_time, run.plan.end)}."],
                 ["Run the scenario again, to its end."],
             )
         case Failure.UNACCOUNTED:

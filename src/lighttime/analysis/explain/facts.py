@@ -94,7 +94,7 @@ def describe_storm(run: FinishedRun, storm: TimerStorm) -> list[str]:
     return lines
 
 
-def describe_hops(run: FinishedRun, visit: Visit, destination: int, period: str) -> Iterator[str]:
+def _describe_hops(run: FinishedRun, visit: Visit, destination: int, period: str) -> Iterator[str]:
     """Describe the use of the largest hops from the node of `visit`, and of its next hop."""
     plan, node, window = run.plan, visit.node, (visit.start, visit.end)
     peers = np.unique(plan.link_destination[plan.get_outbound_links(node)]).tolist()
@@ -113,6 +113,18 @@ def describe_hops(run: FinishedRun, visit: Visit, destination: int, period: str)
         yield f"{text}."
     if visit.start < visit.end and not any(planned.values()):
         yield f"{period} {run.get_name(node)} had no onward contact."
+
+
+def describe_full_sender(run: FinishedRun, node: int, destination: int, end: int) -> list[str]:
+    """Describe the storage of `node`, and its largest outage before `end`, or else its hops."""
+    outages, lines = run.outages, describe_storage(run, node)
+    seconds = (outages.end.clip(max=end) - outages.start).clip(0) / SECOND
+    volumes = seconds * outages.rate * (run.plan.link_source[outages.link] == node)
+    if volumes.any():
+        row = int(volumes.argmax())
+        return [*lines, f"{run.format_link(outages.link[row])} {run.describe_outage(row)}."]
+    period = f"Until {run.format_time(end)}"
+    return [*lines, *_describe_hops(run, Visit(node, -1, 0, end, 0), destination, period)]
 
 
 def describe_downtimes(
@@ -145,7 +157,7 @@ def describe_wait(classifier: FailureClassifier, bundle: MissedBundle) -> list[s
     else:
         state = CAUSE_DESCRIPTIONS[classifier.locate_missing_fragment(bundle).cause.name.lower()]
         lines = [f"{bundle_id} was at {name} {interval}. Its last state: {state}."]
-    lines += describe_hops(run, visit, bundle.destination, period)
+    lines += _describe_hops(run, visit, bundle.destination, period)
     visits = classifier.list_visits(bundle)
     if visits[0].depth >= 2 * len(names := {run.get_name(item.node) for item in visits}):
         lines.append(f"It made {visits[0].depth:,} hops among {join_names(sorted(names))}.")

@@ -1,0 +1,225 @@
+"""A cause is stated only if a bound, the ledger or a replay shows it."""
+
+from dataclasses import replace
+
+import pytest
+
+from lighttime.analysis.explain import replays
+from lighttime.analysis.explain.bundle import explain_bundle
+from lighttime.analysis.explain.causes import list_findings
+from lighttime.analysis.explain.failure import Failure
+from lighttime.analysis.trial.replay import ReplayLimits
+from lighttime.plan.constants import BULK, EXPEDITED
+from tests.support.finished_runs import create_run
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from verification import shown_causes
+
+
+def create_network_run(directory, contacts, flows, **options):
+    run_config = make_run_config(contacts, flows, payload_mode="virtual", **options)
+    return create_run(directory, run_config)
+
+
+def create_relay_run(directory, downlink_rate=1e6, crashes=(("r", 50, 200),), **options):
+    """By default, `r` is down for the whole pass in which `a` could send it 200 kB."""
+    contacts = [*both_ways("a", "r", 100, 200), *both_ways("r", "b", 300, 400, downlink_rate)]
+    flows = [make_flow("a", "b", count=10, size=20_000, lifetime=500)]
+    return create_network_run(directory, contacts, flows, crashes=crashes, end=1000, **options)
+
+
+def find_only_cause(run, replay_seconds=600):
+    (finding,) = list_findings(run, 9, replay_seconds)
+    assert explain_bundle(run, finding.example, None, replay_seconds).cause == finding.advice
+    return finding.advice
+
+
+def test_downtime_is_a_fact_without_a_replay_and_a_cause_with_one(tmp_path):
+    run = create_relay_run(tmp_path)
+    facts, cause = find_only_cause(run, 0), find_only_cause(run)
+    assert facts.title == "Facts only: bundles that waited at a"
+    assert "because --budget is 0" in facts.evidence[0]
+    assert "r was down from T+0:00:50 to T+0:04:10." in facts.evidence
+    assert cause.title == "r was down"
+    expected = "Tested: a replay with no downtime of r at T+0:00:50 recovers 200 kB."
+    assert cause.evidence[-1] == expected
+
+
+def test_explanation_without_a_cause_has_no_cause_heading(tmp_path):
+    text = explain_bundle(create_relay_run(tmp_path), "flow0:0", None, 0).format_text()
+    assert "\nFacts only: " in text
+    assert "Cause" not in text
+
+
+def test_faults_in_series_are_one_joint_cause(tmp_path):
+    run = create_relay_run(tmp_path, faults=[make_fault("r", "b", 300, 400)])
+    assert find_only_cause(run, 0).title.startswith("Facts only")
+    cause = find_only_cause(run)
+    assert cause.title == "Lost contact on r->b (jointly with: r was down)"
+    assert cause.evidence[-1] == "Without those other changes, it recovers 0 B."
+
+
+def test_outage_is_not_the_cause_if_a_later_hop_loses_as_much(tmp_path):
+    run = create_relay_run(tmp_path, 800, crashes=[], faults=[make_fault("a", "r", 100, 200)])
+    expected = "Insufficient contact capacity on r->b (jointly with: Lost contact on a->r)"
+    assert find_only_cause(run).title == expected
+
+
+def test_only_the_outage_that_costs_data_is_named(tmp_path):
+    starts = range(100, 1700, 200)
+    contacts = [row for start in starts for row in both_ways("a", "b", start, start + 100)]
+    faults = [make_fault("a", "b", start, start + 100) for start in (100, 500, 900, 1300)]
+    flows = [make_flow("a", "b", start=850, lifetime=200)]
+    cause = find_only_cause(create_network_run(tmp_path, contacts, flows, faults=faults))
+    assert cause.title == "Lost contact on a->b"
+    assert "no outage on a->b at T+0:15:00 recovers 1 kB" in cause.evidence[-1]
+
+
+@pytest.mark.parametrize(
+    ("problem", "reason"),
+    [
+        ("other result", "a replay misses other bundles than the run"),
+        ("timeout", "--budget ended first"),
+        ("error", "a replay failed with ImportError: the plugin is not installed"),
+    ],
+)
+def test_failed_replay_leaves_facts(tmp_path, monkeypatch, problem, reason):
+    run = create_relay_run(tmp_path)
+
+    def build_run_config(scenario, build=replays.build_run_config, **options):
+        if problem == "error":
+            raise ImportError("the plugin is not installed")
+        return build(replace(scenario, crashes=[]), **options)
+
+    if problem == "timeout":
+        monkeypatch.setattr(replays, "ReplayLimits", lambda seconds: ReplayLimits(-1))
+    else:
+        monkeypatch.setattr(replays, "build_run_config", build_run_config)
+    facts = find_only_cause(run)
+    assert facts.title.startswith("Facts only")
+    assert reason in facts.evidence[0]
+
+
+def test_causes_that_the_budget_cannot_separate_are_named_as_a_set(tmp_path, monkeypatch):
+    monkeypatch.setattr(replays, "_MAX_REPLAY_COUNT", 1)
+    cause = find_only_cause(create_relay_run(tmp_path, faults=[make_fault("a", "r", delay=3)]))
+    assert cause.title.startswith("One or more of 2 possible causes: node down, ")
+    assert cause.evidence[-1] == "The replays could not separate them: --budget ended first."
+
+
+def test_sources_that_overload_one_of_two_relays_are_a_routing_cause(tmp_path):
+    contacts = [*both_ways("slow", "b", 1000, 1100, 1e5), *both_ways("fast", "b", 1200, 1300)]
+    for source in "ac":
+        contacts += [*both_ways(source, "slow", 100, 200), *both_ways(source, "fast", 300, 400)]
+    flows = [make_flow(source, "b", count=10, size=100_000, lifetime=2000) for source in "ac"]
+    settings = ["routing.algorithm=sabr"]
+    run = create_network_run(tmp_path, contacts, flows, settings=settings, non_transit="ac")
+    assert find_only_cause(run).title == "Routing by sabr"
+
+
+def test_parallel_link_that_lowers_delivery_is_the_cause(tmp_path):
+    contacts = [("a", "b", 0, 5000, 8000, 600, 0.01, "ka"), ("b", "a", 0, 5000, 2000, 600, 0, "x")]
+    contacts += [("a", "b", 0, 5000, 2000, 600, 0, link_type) for link_type in "sx"]
+    flows = [
+        make_flow("a", "b", count=120, size=14_583, interval=33.333, **options)
+        for options in (
+            {"lifetime": 1400, "priority": BULK},
+            {"lifetime": 3000, "priority": EXPEDITED},
+        )
+    ]
+    findings = list_findings(create_network_run(tmp_path, contacts, flows), 9)
+    assert findings[0].advice.title == "Link choice: the use of a->b (s)"
+    assert Failure.NO_CAPACITY not in {finding.diagnosis.failure for finding in findings}
+
+
+@pytest.mark.parametrize("algorithm", ["balanced", "sabr", "cgr"])
+def test_deadlock_is_not_summarized_as_a_missing_route(tmp_path, algorithm):
+    flows = [make_flow(*ends, size=970_000) for ends in ("ab", "ba")]
+    run = create_network_run(
+        tmp_path,
+        both_ways("a", "b", 100, 3000),
+        flows,
+        storage=dict.fromkeys("ab", 1_000_000),
+        settings=[f"routing.algorithm={algorithm}"],
+    )
+    groups = {(group.node, group.next_hop, group.cause) for group in run.summary.undelivered}
+    assert groups == {("a", "b", "neighbor_full"), ("b", "a", "neighbor_full")}
+    assert find_only_cause(run).title == "Storage deadlock between a and b"
+
+
+@pytest.mark.parametrize("algorithm", ["balanced", "sabr", "cgr"])
+def test_submission_after_the_last_contact_to_a_full_relay_has_no_route(tmp_path, algorithm):
+    contacts = [*both_ways("a", "r", 0, 500), *both_ways("r", "b", 1000, 1500)]
+    flows = [make_flow("a", "b", count=40, size=20_000), make_flow("a", "b", start=600, size=777)]
+    settings = [f"routing.algorithm={algorithm}"]
+    run = create_network_run(tmp_path, contacts, flows, storage={"r": 300_000}, settings=settings)
+    causes = {group.bytes == 777: group.cause for group in run.summary.undelivered}
+    assert causes == {True: "no_route", False: "neighbor_full"}
+
+
+def test_contact_that_continues_after_an_outage_is_not_called_the_last(tmp_path):
+    contacts, flows = both_ways("a", "b", 0, 9000)[:1], [make_flow("a", "b", size=100_000)]
+    run = create_network_run(tmp_path, contacts, flows, faults=[make_fault("a", "b", 0, 60)])
+    cause = find_only_cause(run)
+    assert (cause.title, cause.remedies) == ("Interrupted contact on a->b", [])
+    assert "later contact" not in str(cause.evidence)
+
+
+@pytest.mark.parametrize(
+    ("title", "start", "faults"),
+    [
+        ("Segment loss on a->b", 0, [make_fault("a", "b", 0, 100, loss=0.2)]),
+        ("Lost contact on a->b", 0, [make_fault("a", "b", 0, 100)]),
+        ("Deadline shorter than any route from a to b", 200, []),
+    ],
+)
+def test_late_bundle_has_a_cause(tmp_path, title, start, faults):
+    contacts = [*both_ways("a", "b", 0, 100, 1e6, 300), *both_ways("a", "b", 2000, 4000, 1e6, 300)]
+    flows = [make_flow("a", "b", start=start, size=100_000, lifetime=5000, deadline=1000)]
+    run = create_network_run(tmp_path, contacts, flows, faults=faults)
+    (finding,) = list_findings(run, 9)
+    assert (finding.late_size, finding.late_counts, finding.sizes) == (100_000, {0: 1}, {})
+    assert find_only_cause(run).title == title
+    assert explain_bundle(run, "flow0:0").conclusion.endswith("after its deadline.")
+
+
+def test_lateness_behind_an_overload_is_blamed_on_capacity(tmp_path):
+    flows = [make_flow("a", "b", count=20, size=50_000, lifetime=5000, deadline=500)]
+    run = create_network_run(tmp_path, both_ways("a", "b", 0, 3000, 8000), flows)
+    (finding,) = list_findings(run, 9)
+    assert finding.advice.title == "Insufficient contact capacity on a->b"
+    assert finding.late_counts == {0: run.summary.late_count}
+    assert explain_bundle(run, "flow0:0").cause is None
+
+
+@pytest.mark.parametrize("replay_seconds", [0, 600])
+def test_plan_update_that_removes_the_route_is_the_cause(tmp_path, replay_seconds):
+    early = both_ways("a", "b", 0, 100)
+    run = create_network_run(
+        tmp_path,
+        [*early, *both_ways("a", "b", 1000, 1100)],
+        [make_flow("a", "b", start=500)],
+        plan_updates=[(300, early)],
+    )
+    assert find_only_cause(run, replay_seconds).title == "Plan update at T+0:05:00"
+
+
+@pytest.mark.parametrize(
+    ("age", "title", "text"),
+    [
+        (5000, "Backlog that had expired at a", "had expired 33.3 min before the run began"),
+        (2900, "Lifetime shorter than any route from a to b", "route takes 10 min"),
+    ],
+)
+def test_backlog_row_is_timed_from_the_start_of_the_run(tmp_path, age, title, text):
+    flows = [make_flow("a", "b", submissions=[(-age, 1000, 3000)], is_backlog=True)]
+    cause = find_only_cause(create_network_run(tmp_path, both_ways("a", "b", 600, 900), flows))
+    assert cause.title == title
+    assert text in cause.evidence[0]
+
+
+@pytest.mark.parametrize(("kind", "count"), [("passes", 12), ("mesh", 2), ("relays", 2)])
+def test_undoing_each_stated_cause_recovers_its_bytes(kind, count):
+    results = [shown_causes.check_seed(kind, seed) for seed in range(count)]
+    assert [error for result in results for error in result.errors] == []
+    assert sum(result.lost_size > 0 for result in results) >= count // 2
+    assert shown_causes.compute_explained_share(results) >= shown_causes.MIN_EXPLAINED_SHARE
