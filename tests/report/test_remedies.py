@@ -1,7 +1,5 @@
 """A cause is no coincidence, and the candidate change for it does help."""
 
-from itertools import chain
-
 import pytest
 
 from lighttime.analysis.explain.bundle import explain_bundle
@@ -31,7 +29,7 @@ def count_undelivered(run):
 
 def find_assignments(run, key):
     """Return the `--set` values of the last candidate change that sets `key`."""
-    return [[*item.assignments] for item in chain(*list_run_changes(run)) if key in str(item)][-1]
+    return [[*item.assignments] for item in list_run_changes(run) if key in str(item)][-1]
 
 
 @pytest.mark.parametrize(
@@ -105,8 +103,7 @@ def test_full_source_with_no_return_route_needs_a_shorter_lifetime(run_network):
     flows = [make_flow("a", "b", count=100, interval=20, lifetime=2000)]
     before = run_network(contacts, flows, storage={"a": 50_000})
     assert get_leading_advice(before).title == "Source storage full at a"
-    changes = chain(*list_run_changes(before))
-    _, change, _ = (item for item in changes if item.group == "shorter-lifetime")
+    _, change, _ = (item for item in list_run_changes(before) if item.group == "shorter-lifetime")
     settings = [*change.assignments]
     assert settings == ["flows.flow*.lifetime=4 min 10 s"]
     after = run_network(contacts, flows, storage={"a": 50_000}, settings=settings)

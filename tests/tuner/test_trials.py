@@ -11,11 +11,7 @@ from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.resolve import build_run_config
-<<<<<<< HEAD
-from lighttime.tuner.remedies.replay import try_remedies
-=======
-from lighttime.tuner.remedies.replay import Candidates, rebuild_scenario, try_remedies
->>>>>>> advice
+from lighttime.tuner.remedies.replay import Candidates, try_remedies
 from lighttime.tuner.trials.runner import InlineExecutor, Observer, open_runner
 from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import Trial

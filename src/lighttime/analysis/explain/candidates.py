@@ -105,12 +105,24 @@ class Candidates:
         nodes = (-self._weights).argsort(kind="stable").tolist()
         return [node for node in nodes if self._plan.nodes[node].storage_bytes < UNLIMITED]
 
+    def _has_stalled(self, blocked: Table) -> bool:
+        """Return whether the flows of `blocked` delivered nothing in the later half of its wait."""
+        start = max(0, blocked.created.min())
+        end = min(self._run.end_time, (blocked.created + blocked.lifetime).min())
+        for node in np.unique(blocked.destination).tolist():
+            records = self._run.read_records(schema.DELIVER, node)
+            times = records.time[np.isin(records.stream, blocked.stream)]
+            if ((2 * times > start + end) & (times < end)).any():
+                return False
+        return bool(start < end)
+
     def list_full_receivers(self) -> Stage:
         """Return the deadlocked pairs, then the relays and destinations that were full."""
         run, ranges = self._run, self._ranges
         blocked = ranges[ranges.cause == Cause.NEIGHBOR_FULL.value]
         hops = {*zip(blocked.node.tolist(), blocked.peer.tolist(), strict=True)}
         pairs = sorted(hop for hop in hops if hop[0] < hop[1] and hop[::-1] in hops)
+        pairs = [pair for pair in pairs if self._has_stalled(blocked[np.isin(blocked.node, pair)])]
         undos = [Undo(Diagnosis(Failure.DEADLOCK, *pair)) for pair in pairs]
         nodes = [node for node in self._list_finite_stores() if node not in np.ravel(pairs)]
         destinations = {peer for _, peer in hops} & {*blocked.destination.tolist()}

@@ -255,7 +255,7 @@ def _list_location_facts(
     match diagnosis.failure:
         case Failure.DEADLOCK:
             lines = [describe_storage(run, node)[0] for node in (diagnosis.node, diagnosis.peer)]
-            return ["Each held bundles for which the other had no storage.", *lines]
+            return ["Each node held bundles for which the other had no storage.", *lines]
         case Failure.STORAGE_LIMIT:
             return describe_storage(run, diagnosis.node) + describe_wait(classifier, bundle)
         case Failure.DESTINATION_FULL:
