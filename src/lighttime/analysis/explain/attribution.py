@@ -205,12 +205,14 @@ class _Search:
         is_overloaded = bound.max_load < 1 and bound.deliverable_bytes < bound.offered_bytes
         excess = bound.offered_bytes - (1 - _OVERHEAD_SHARE) * bound.deliverable_bytes
         excess -= replayer.sizes[~self._is_open].sum()
+        plain_context = self._context
         if not is_overloaded or excess < self._count_open_bytes():
             for _ in range(_MAX_CHOICE_COUNT):
                 context = self._context
                 yield get_candidates().list_routing_choices()
                 if context == self._context:
                     break
+        self._context = plain_context  # a choice that suits scarce resources can waste more of them
         yield get_candidates().list_storage_limits()
         if is_overloaded:
             yield get_candidates().list_capacity_limits(bound)
