@@ -136,10 +136,8 @@ reproduce. The volume rule decides then, so it was corrected too.
   360 kB. Summing the lossy contacts after the arrival too raised the count for loss from 850 to 877 on 80 networks.
 - **Test:** The `estimated` variants in `test_downtime_causes.py`.
 
-## Open
+## Closed by a redesign
 
-Each has an expected failure in `test_fault_replays.py`.
-
-- Without replays, a downtime is named although another hop would lose as much without it. The rule counts one hop.
-- So is an outage, in every run. Outages and overflows are not replayed: a plan can have hundreds of outages,
-  and no fix was tried.
+Two cases stayed open, because the volume rule counted one hop: a downtime without replays, and an outage in
+every run, were named although another hop would lose as much without them. The rules and the tests named above
+were then replaced; see [shown-causes.md](../shown-causes.md).
