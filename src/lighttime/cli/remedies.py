@@ -12,9 +12,7 @@ from lighttime.plan.units import parse_duration
 
 if TYPE_CHECKING:
     from lighttime.analysis.finished_run import FinishedRun
-    from lighttime.analysis.trial.outcome import Outcome
     from lighttime.scenario.changes import Attempt, RemedyReport
-    from lighttime.tuner.remedies.replay import Candidates
 
 BudgetOption = Annotated[
     str,
@@ -25,7 +23,6 @@ BudgetOption = Annotated[
 DEFAULT_BUDGET: Final = "2m"
 FAULT_BUDGET_SHARE: Final = 0.5  # at most, for the replays that find the causes
 _CACHE_NAME: Final = "remedies.json"
-_MIN_MEASURING_SECONDS: Final = 20  # smaller runs get untested advice whatever the budget
 _MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
 
 
@@ -33,17 +30,12 @@ def parse_budget(text: str) -> float:
     return parse_duration(text) / SECOND
 
 
-def replay_changes(
-    run: "FinishedRun", candidates: "Candidates", seconds: float, outcome: "Outcome"
-) -> "RemedyReport":
-    """`outcome` is that of `run`."""
-    from lighttime.scenario.changes import RemedyReport
+def _replay_changes(run: "FinishedRun", seconds: float) -> "RemedyReport":
+    from lighttime.analysis.trial.recorded import measure_run
+    from lighttime.tuner.remedies.replay import list_candidate_changes, try_remedies
 
-    if run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
-        return RemedyReport(None, None, [])
-
-    from lighttime.tuner.remedies.replay import try_remedies
-
+    outcome = measure_run(run)
+    candidates = list_candidate_changes(run.run_config, outcome)
     typer.echo(
         f"Testing changes by replay, for at most {round(seconds, 1):g} s (--budget)...", err=True
     )
@@ -116,18 +108,13 @@ def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
         is_usable = report.baseline is not None or not report.attempts
         if is_usable and cached_key == key and cached_seconds >= seconds:
             return _save_advice(run, report)
-    if run.summary.record_count > max(seconds, _MIN_MEASURING_SECONDS) * _MAX_RECORDS_PER_SECOND:
-        typer.echo("The run is too large to test changes within --budget.", err=True)
-        return None
+    if run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
+        return RemedyReport(None, None, [])
 
     from lighttime.analysis.explain.attribution import attribute_misses
-    from lighttime.analysis.trial.recorded import measure_run
-    from lighttime.tuner.remedies.replay import list_candidate_changes
 
-    outcome = measure_run(run)
-    changes = list_candidate_changes(run.run_config, outcome)
     spent_seconds = attribute_misses(run, FAULT_BUDGET_SHARE * seconds).seconds
-    report = replay_changes(run, changes, max(0, seconds - spent_seconds), outcome)
+    report = _replay_changes(run, max(0, seconds - spent_seconds))
     if not report.error:
         # The run directory may be read-only.
         with contextlib.suppress(OSError), replace_file(path, sync=False) as temporary_path:
