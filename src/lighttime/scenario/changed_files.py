@@ -32,6 +32,7 @@ def list_request_lines(
     lines = expand_assignments(settings, assignments)
     lines += [line for change in changes for line in change.details]
     if any(change.added_contacts for change in changes):
+        lines.append("# Times are transmit times. A receiver's are later by the light time.")
         lines += ["# Change the actual contacts in the same way."] * bool(scenario.actual)
         lines += ["# Change each plan update in the same way."] * bool(scenario.revisions)
     return lines
