@@ -7,13 +7,13 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from lighttime.analysis.trial.digests import compute_digest
 from lighttime.cluster.manifest import read_manifest
 from lighttime.cluster.remote import remote_host, trial_server, trials
 from lighttime.plan.settings import Settings
 from lighttime.scenario.run_config import PlanRevision
 from lighttime.tuner.confirmation import run_confirmation
 from lighttime.tuner.trials import host_runs, remote
-from lighttime.tuner.trials.digests import compute_digest
 from lighttime.tuner.trials.runner import Observer, open_runner
 from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import Trial

@@ -8,6 +8,7 @@ from lighttime.analysis.explain import replays
 from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.explain.failure import Failure
+from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.trial.replay import ReplayLimits
 from lighttime.plan.constants import BULK, EXPEDITED
 from tests.support.finished_runs import create_run
@@ -42,6 +43,14 @@ def test_downtime_is_a_fact_without_a_replay_and_a_cause_with_one(tmp_path):
     assert cause.title == "r was down"
     expected = "Tested: a replay with no downtime of r at T+0:00:50 recovers 200 kB."
     assert cause.evidence[-1] == expected
+
+
+def test_causes_are_replayed_again_only_for_a_larger_budget(tmp_path, monkeypatch):
+    run = create_relay_run(tmp_path, faults=[make_fault("r", "b", 300, 400)])
+    expected = find_only_cause(run)
+    monkeypatch.setattr(replays, "build_run_config", None)
+    assert find_only_cause(FinishedRun(tmp_path), 300) == expected
+    assert "a replay failed" in find_only_cause(FinishedRun(tmp_path), 900).evidence[0]
 
 
 def test_explanation_without_a_cause_has_no_cause_heading(tmp_path):

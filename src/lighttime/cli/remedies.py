@@ -91,9 +91,9 @@ def _save_advice(run: "FinishedRun", report: "RemedyReport") -> "RemedyReport":
 def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
     """Replay the candidate changes for `run`, if it has any. Its directory caches the result."""
     from lighttime.analysis.explain.remedies import is_improvable
+    from lighttime.analysis.trial.digests import compute_context_digest, compute_plugin_digest
     from lighttime.plan.file_system import replace_file
     from lighttime.scenario.changes import RemedyReport
-    from lighttime.tuner.trials.digests import compute_context_digest, compute_plugin_digest
 
     if not is_improvable(run):
         return None

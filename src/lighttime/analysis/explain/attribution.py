@@ -22,12 +22,14 @@ from lighttime.analysis.explain.failure import Failure
 from lighttime.analysis.explain.replays import Replayer, ReplayResult
 from lighttime.analysis.explain.undelivered import find_missed, select_submissions
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.result_cache import ResultCache
 from lighttime.analysis.tables import BoolArray, Table
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 from lighttime.solvers.capacity import CapacityBound
 
 DEFAULT_REPLAY_SECONDS: Final = 60
+_CACHE_NAME: Final = "causes.json"
 _MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
 _MAX_SUBMISSION_COUNT: Final = 5_000_000  # each takes about 100 B during a replay
 _MIN_REPLAY_COUNT: Final = 32  # at that speed; a run is slow if the budget has room for fewer
@@ -310,6 +312,9 @@ def attribute_misses(run: FinishedRun, seconds: float) -> ReplayCauses:
     classifier = FailureClassifier(run)
     if not len(ranges) or not (is_open := ~classifier.find_impossible(ranges)).any():
         return ReplayCauses()
+    cache = ResultCache(run, _CACHE_NAME, ReplayCauses)
+    if causes := cache.read_result(seconds):
+        return replace(causes, seconds=0)
     replayer = Replayer(run, ranges, start + seconds - time.monotonic())
     search = _Search(classifier, ranges, is_open, replayer)
     # A scenario, settings and seed give one result, so a slow run without clients spends its
@@ -326,8 +331,9 @@ def attribute_misses(run: FinishedRun, seconds: float) -> ReplayCauses:
     except TimeoutError:
         limitation = "--budget ended first"
     except Exception as error:  # a plugin can raise anything
-        limitation = f"a replay failed with {type(error).__name__}: {error}"
-    seconds = time.monotonic() - start
+        return ReplayCauses(limitation=f"a replay failed with {type(error).__name__}: {error}")
+    causes = ReplayCauses(search.attributions, limitation, search.bound, bool(is_reproduced))
     if is_reproduced is False:
-        return ReplayCauses(limitation=_NOT_REPRODUCED, seconds=seconds)
-    return ReplayCauses(search.attributions, limitation, search.bound, bool(is_reproduced), seconds)
+        causes = ReplayCauses(limitation=_NOT_REPRODUCED)
+    cache.write_result(seconds, causes)
+    return replace(causes, seconds=time.monotonic() - start)

@@ -10,13 +10,13 @@ from typing import Final
 
 import msgspec
 
-from lighttime.analysis.trial.replay import TrialResult
-from lighttime.plan.errors import InputError
-from lighttime.tuner.trials.digests import (
+from lighttime.analysis.trial.digests import (
     compute_context_digest,
     compute_digest,
     compute_plugin_digest,
 )
+from lighttime.analysis.trial.replay import TrialResult
+from lighttime.plan.errors import InputError
 from lighttime.tuner.trials.samples import SampleModel
 from lighttime.tuner.trials.worker import Trial
 

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Final
 
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.trial.digests import compute_context_digest, compute_plugin_digest
 from lighttime.analysis.trial.first_misses import find_first_misses, find_interval_end
 from lighttime.analysis.trial.recorded import measure_run
 from lighttime.analysis.trial.replay import ReplayLimits, TrialResult
@@ -22,7 +23,6 @@ from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config import RunConfig
-from lighttime.tuner.trials.digests import compute_context_digest, compute_plugin_digest
 
 # The first runs of the scenario itself, with and without corrections. Either can confirm a result.
 KEPT_RUN_NAMES: Final = (".kept-run-1", ".kept-run-2")

@@ -9,10 +9,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from lighttime.analysis.trial.digests import compute_plugin_digest, compute_source_digest
 from lighttime.analysis.trial.replay import ReplayLimits, TrialResult
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote.trials import TrialHost
-from lighttime.tuner.trials.digests import compute_plugin_digest, compute_source_digest
 from lighttime.tuner.trials.samples import SampleModel
 from lighttime.tuner.trials.worker import Trial
 

@@ -1,0 +1,51 @@
+"""A file in a run's directory that keeps the result of replays within a time budget."""
+
+import contextlib
+from typing import Generic, TypeVar
+
+import msgspec
+import numpy as np
+
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.trial.digests import compute_context_digest, compute_plugin_digest
+from lighttime.plan.arrays import expand_counts
+from lighttime.plan.file_system import replace_file
+from lighttime.plan.model import IntArray
+
+Result = TypeVar("Result")
+
+
+def _encode_indexes(indexes: IntArray) -> list[list[int]]:
+    """Return the first value and the length of each sequence of consecutive `indexes`."""
+    starts = np.flatnonzero(np.diff(indexes, prepend=-2) != 1)
+    return [indexes[starts].tolist(), np.diff(starts, append=len(indexes)).tolist()]
+
+
+def _decode_indexes(_: type, columns: list[list[int]]) -> IntArray:
+    starts, counts = np.array(columns, np.int64)
+    rows, offsets = expand_counts(counts)
+    return np.asarray(starts[rows] + offsets)
+
+
+class ResultCache(Generic[Result]):
+    """A result is valid for one run, for the same code, and for budgets up to its own."""
+
+    def __init__(self, run: FinishedRun, file_name: str, result_type: type[Result]) -> None:
+        self._path, self._type = run.directory / file_name, result_type
+        plugin_digest = compute_plugin_digest(run.run_config.settings)
+        self._key = compute_context_digest((run.summary.digest, plugin_digest))
+
+    def read_result(self, seconds: float) -> Result | None:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            key, cached_seconds, encoded = msgspec.json.decode(
+                self._path.read_bytes(), type=tuple[str, float, msgspec.Raw]
+            )
+            if key == self._key and cached_seconds >= seconds:
+                return msgspec.json.decode(encoded, type=self._type, dec_hook=_decode_indexes)
+        return None
+
+    def write_result(self, seconds: float, result: Result) -> None:
+        """Do nothing if the run directory is read-only."""
+        content = msgspec.json.encode((self._key, seconds, result), enc_hook=_encode_indexes)
+        with contextlib.suppress(OSError), replace_file(self._path, sync=False) as path:
+            path.write_bytes(content)
