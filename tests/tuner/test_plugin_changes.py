@@ -5,11 +5,11 @@ from functools import partial
 
 import pytest
 
+from lighttime.analysis.trial import digests
 from lighttime.cli.remedies import find_remedies
 from lighttime.plan import plugins
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.remedies import replay
-from lighttime.tuner.trials import digests
 from lighttime.tuner.trials.log import TrialLog
 from lighttime.tuner.trials.processes import _compute_run_key
 from lighttime.tuner.trials.runner import InlineExecutor

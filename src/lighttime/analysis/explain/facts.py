@@ -116,10 +116,12 @@ def _describe_hops(run: FinishedRun, visit: Visit, destination: int, period: str
 
 
 def describe_full_sender(run: FinishedRun, node: int, destination: int, end: int) -> list[str]:
-    """Describe the storage of `node`, and its largest outage before `end`, or else its hops."""
+    """Describe the storage of `node`, and the largest outage or the use of its next hops."""
     outages, lines = run.outages, describe_storage(run, node)
     seconds = (outages.end.clip(max=end) - outages.start).clip(0) / SECOND
-    volumes = seconds * outages.rate * (run.plan.link_source[outages.link] == node)
+    peers = np.unique(run.read_records(schema.QUEUE, node).peer).tolist()
+    links = [link for peer in peers for link in run.plan.find_links(node, peer)]
+    volumes = seconds * outages.rate * np.isin(outages.link, links)
     if volumes.any():
         row = int(volumes.argmax())
         return [*lines, f"{run.format_link(outages.link[row])} {run.describe_outage(row)}."]

@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 import xxhash
 
-import lighttime
 from lighttime.plan.plugins import LOSS_MODELS, ROUTERS, TIMER_POLICIES, PluginGroup
 from lighttime.plan.settings import Settings
 
@@ -23,7 +22,7 @@ def _encode_array(array: object) -> bytes:
 @functools.cache
 def compute_source_digest() -> str:
     """Identify the package's code: a result is valid only for the code that produced it."""
-    sources = sorted(Path(lighttime.__file__).parent.rglob("*.py"))
+    sources = sorted(Path(__file__).parents[2].rglob("*.py"))
     return compute_digest([source.read_bytes() for source in sources])
 
 
