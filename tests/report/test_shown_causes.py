@@ -115,6 +115,12 @@ def test_causes_that_the_budget_cannot_separate_are_named_as_a_set(tmp_path, mon
     assert cause.evidence[-1] == "The replays could not separate them: --budget ended first."
 
 
+def test_cause_is_not_called_joint_before_its_replay_alone(tmp_path, monkeypatch):
+    monkeypatch.setattr(replays, "_MAX_REPLAY_COUNT", 2)
+    run = create_relay_run(tmp_path, faults=[make_fault("r", "b", 300, 400)])
+    assert find_only_cause(run).title == "Lost contact on r->b (not tested alone)"
+
+
 def test_sources_that_overload_one_of_two_relays_are_a_routing_cause(tmp_path):
     contacts = [*both_ways("slow", "b", 1000, 1100, 1e5), *both_ways("fast", "b", 1200, 1300)]
     for source in "ac":

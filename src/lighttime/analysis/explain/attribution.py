@@ -53,7 +53,7 @@ class Attribution:
     context: Undos
     submissions: IntArray  # indexes, counted through `find_missed`
     size: int
-    solo_size: int | None = None  # the gain without `context`, if it was measured
+    solo_size: int | None = None  # the gain without `context`, if it was measured and is less
     # Those of `submissions` in whose place that replay delivers others of equal priority.
     substituted: IntArray = field(default_factory=lambda: np.empty(0, np.int64))
 
@@ -262,7 +262,8 @@ class _Search:
         """Keep one half of the cause's outages or downtimes for as long as that suffices."""
         while middle := len((item := self.attributions[index]).undos) // 2:
             halves = item.undos[:middle], item.undos[middle:]
-            if not any(self._try_attribution(index, replace(item, undos=half)) for half in halves):
+            narrowed = (replace(item, undos=half, solo_size=None) for half in halves)
+            if not any(self._try_attribution(index, part) for part in narrowed):
                 return
 
     def _drop_context(self, index: int, locations: list[Undos]) -> None:
@@ -274,13 +275,18 @@ class _Search:
             self._drop_context(index, locations[middle:])
             self._drop_context(index, locations[:middle])
 
+    def _test_alone(self, index: int) -> None:
+        item = self.attributions[index]
+        solo = replace(item, context=(), solo_size=None)
+        if not self._try_attribution(index, solo):
+            self.attributions[index] = replace(item, solo_size=self._measure_step(solo))
+
     def reduce_causes(self) -> None:
-        for index, item in enumerate(self.attributions):
-            solo = replace(item, context=())
-            if not self._try_attribution(index, solo):
-                self.attributions[index] = replace(item, solo_size=self._measure_step(solo))
+        for index in range(len(self.attributions)):
+            self._test_alone(index)
         for index in range(len(self.attributions)):
             self._narrow_undos(index)
+            self._test_alone(index)
         for index, item in enumerate(self.attributions):
             if item.context:
                 self._drop_context(index, _group_locations(item.context))

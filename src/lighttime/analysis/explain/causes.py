@@ -225,7 +225,7 @@ def describe_cause(
             advice = describe_attribution(classifier, causes, item, bundle)
             line = (
                 f"That replay recovers others in the place of {format_bundle(run.plan, bundle)}, "
-                "which needs the removal of other causes too."
+                "which arrives in a replay with further changes."
             )
             return replace(advice, evidence=advice.evidence + [line] * (index in item.substituted))
     return describe_diagnosis(classifier, causes, classifier.diagnose_bundle(bundle), bundle)

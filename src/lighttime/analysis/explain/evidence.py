@@ -175,7 +175,7 @@ def _split_locations(undos: Sequence[Undo]) -> list[list[Undo]]:
 def _describe_changes(run: FinishedRun, undos: Sequence[Undo]) -> str:
     texts = [_describe_change(run, group) for group in _split_locations(undos)]
     omitted = [format_count(len(texts) - _MAX_CHANGE_COUNT, "other change")]
-    return " and ".join(texts[:_MAX_CHANGE_COUNT] + omitted * (len(texts) > _MAX_CHANGE_COUNT))
+    return "; ".join(texts[:_MAX_CHANGE_COUNT] + omitted * (len(texts) > _MAX_CHANGE_COUNT))
 
 
 def _describe_outages(run: FinishedRun, undos: Sequence[Undo]) -> Iterator[str]:
@@ -302,10 +302,11 @@ def describe_attribution(
     is_moved = bool(_describe_unplanned(run, item.undos[0], bundle.created, due_time))
     facts = _list_location_facts(classifier, causes, item.undos, bundle)
     title = _format_title(run, item.undos, is_moved)
-    if (item.solo_size or 0) < _MIN_SOLO_SHARE * item.size and item.context:
+    if item.context and item.solo_size is None:
+        title += " (not tested alone)"
+    elif item.solo_size is not None and item.solo_size < _MIN_SOLO_SHARE * item.size:
         first, *others = _split_locations(item.context)
-        other = f"{len(others) + 1} other conditions" if others else _format_title(run, first)
-        title += f" (jointly with: {other})"
+        title += f" (jointly with: {'other conditions' if others else _format_title(run, first)})"
     return Advice(title, [*dict.fromkeys(facts), *lines])
 
 
