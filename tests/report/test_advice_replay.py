@@ -70,8 +70,7 @@ def test_run_is_the_baseline_if_its_replay_times_out(tmp_path, monkeypatch):
     *causes, advice = build_run_page(run, find_remedies(run, 600)).callouts
     assert advice.impact.startswith("tested by")
     assert re.search("Best: .* recovers all 250 kB", "\n".join(advice.evidence))
-    assert advice.evidence[-1].startswith("Not tested: add a contact from relay")
-    assert "add a contact" not in str(causes).lower()
+    assert "Not tested" not in str([*causes, advice])
 
 
 def test_late_deliveries_get_advice(tmp_path, monkeypatch):

@@ -91,7 +91,7 @@ def test_tolerated_loss_must_be_survived_in_every_order(tune):
 
 @pytest.mark.parametrize(
     ("timing", "expected_kind"),
-    [("lifetime=42", "lifetime"), ("start=5, lifetime=55", "deferred-products")],
+    [("lifetime=42", "lifetime"), ("start=45, lifetime=30", "deferred-products")],
 )
 def test_verified_remedy_passes_the_checks_of_its_target(tune, tmp_path, timing, expected_kind):
     """The least added pass suffices only if `alarms` is queued before `images`."""
