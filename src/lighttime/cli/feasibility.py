@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from lighttime.emulator.smoke_test import find_undelivered_flows
-from lighttime.plan.model import Plan
+from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
 from lighttime.scenario.model import Scenario
@@ -28,15 +28,18 @@ def check_flows(
     return warnings
 
 
-def assess_scenario(scenario: Scenario, plan: Plan, settings: Settings) -> CapacityAssessment:
-    """`plan` is that of `scenario`, resolved with `settings`."""
-    return assess_capacity(plan, resolve_contacts(scenario, scenario.seed)[1], settings)
+def assess_scenario(
+    scenario: Scenario, plan: Plan, settings: Settings
+) -> tuple[CapacityAssessment, ContactTable]:
+    """Return the bounds of `plan`, which is resolved from `scenario`, and the actual contacts."""
+    actual = resolve_contacts(scenario, scenario.seed)[1]
+    return assess_capacity(plan, actual, settings), actual
 
 
 def describe_capacity(
     capacity: CapacityAssessment, delivered_size: int | None
 ) -> tuple[str, list[str]]:
-    """Return the bound, its bottleneck and the result of a replay, and a warning of a shortfall."""
+    """Return the bound, its limit and the result of a replay, and a warning of a shortfall."""
     offered_size = capacity.offered_bytes
     replay = "too large for `check`; the bound is only an upper limit, and `run` shows what arrives"
     warnings = []
@@ -56,7 +59,9 @@ def describe_capacity(
         )
     lines = [
         f"Capacity bound: {capacity.describe_bound()}",
-        f"Bottleneck:     {capacity.bottleneck}",
+        f"Proved limit:   {capacity.bottleneck}",
         f"Replay:         {replay}",
+        "Margin:         not measured; a run may saturate sooner or at another resource, and "
+        "`sweep --find-margin` finds that load",
     ]
     return "\n".join(lines), warnings
