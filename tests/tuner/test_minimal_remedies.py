@@ -130,7 +130,7 @@ def test_budget_that_ends_during_the_reduction_is_stated(tune, advise, monkeypat
 
     for module in replay, sizes:
         monkeypatch.setattr(
-            module, "reduce_remedy", lambda changes, *_: reduce_remedy(changes, raise_timeout)
+            module, "reduce_remedy", lambda changes, _: reduce_remedy(changes, raise_timeout)
         )
     contacts = [row for start in (0, 1000, 2000) for row in both_ways("a", "b", start, start + 10)]
     scenario = make_scenario(contacts, [make_flow("a", "b", count=6, size=900_000)], end=2100)

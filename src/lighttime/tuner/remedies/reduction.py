@@ -7,7 +7,6 @@ from typing import Final, NamedTuple
 from msgspec import structs
 
 from lighttime.analysis.formatting import join_names
-from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.units import describe_duration
 from lighttime.scenario.changes import Change
 from lighttime.tuner.search.combinations import Combination
@@ -26,7 +25,7 @@ _Part = tuple[int, Change]  # the index of a change in the remedy, and one of it
 
 class Reduction(NamedTuple):
     changes: Combination
-    is_minimal: bool  # False if the budget or `max_test_count` ended the reduction
+    is_minimal: bool  # False if the budget ended first
 
 
 def join_parts(group: str, parts: Sequence[Change]) -> Change:
@@ -72,9 +71,7 @@ def select_parts(changes: Combination, parts: Sequence[_Part]) -> Combination:
     return tuple(selected)
 
 
-def reduce_remedy(
-    changes: Combination, can_replace: Criterion, max_test_count: int = UNLIMITED
-) -> Reduction:
+def reduce_remedy(changes: Combination, can_replace: Criterion) -> Reduction:
     """Drop halves, then quarters and so on, the last parts first. `changes` needs some part.
 
     Replays are not monotonic, so single parts are tried again after any of them is dropped.
@@ -86,15 +83,13 @@ def reduce_remedy(
             if rest := parts[: max(0, stop - size)] + parts[stop:]:
                 yield select_parts(changes, rest)
 
-    size, is_minimal, reduced, test_count = len(parts), len(parts) < 2, changes, 0
+    size, is_minimal, reduced = len(parts), len(parts) < 2, changes
     try:
         while not is_minimal:
             size, count = (min(size, len(parts)) + 1) // 2, len(parts)
             for end in range(count, 0, -size):
                 candidates = list_candidates(end, size)
                 candidate = next(candidates, None)
-                if (test_count := test_count + 1) > max_test_count:
-                    return Reduction(reduced, False)
                 if candidate and can_replace(reduced, candidate, candidates):
                     reduced = candidate
                     del parts[max(0, end - size) : end]

@@ -7,12 +7,11 @@ from typing import Final
 
 from lighttime.analysis.formatting import join_names
 from lighttime.analysis.trial.outcome import Outcome
-from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change, expand_assignments
 from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.plan_changes import EXPIRY_GROUP, LIFETIME_GROUP, STEP_COUNT, Series
-from lighttime.tuner.remedies.reduction import DEFERRAL_GROUP, Reduction, list_parts, reduce_remedy
+from lighttime.tuner.remedies.reduction import DEFERRAL_GROUP, list_parts, reduce_remedy
 from lighttime.tuner.search.combinations import Combination
 from lighttime.tuner.search.stages import Outcomes, measure_samples
 from lighttime.tuner.search.validation import (
@@ -28,9 +27,9 @@ from lighttime.tuner.trials.worker import Trial, list_trials, list_variant_trial
 
 PROBE_COUNT: Final = 2  # steps per kind and round of the bisection
 MAX_VALIDATION_COUNT: Final = 4  # per kind
-# A remedy for further samples is abandoned if its reduction takes this many tests per part of the
-# first remedy, plus one. The samples then miss for unrelated reasons, and so will the next ones.
-MAX_TESTS_PER_PART: Final = 20
+# A remedy for further samples has at most this many parts for each of the first remedy, plus one.
+# Samples that need more miss for unrelated reasons, and so will the next ones.
+MAX_GROWTH_FACTOR: Final = 10
 COMBINED_KIND: Final = "combined"
 _LABEL: Final = "Looking for remedies"
 
@@ -123,11 +122,6 @@ class _Requirement:
         trials += [trial for trial, _ in list_variant_trials(self._runner.model, trials)]
         return not self._find_failure(changes, trials, [])
 
-    def reduce_changes(self, changes: Combination, max_test_count: int = UNLIMITED) -> Reduction:
-        return reduce_remedy(
-            changes, lambda _, candidate, others: self.is_met(candidate, others), max_test_count
-        )
-
     def bisect_steps(self, series: dict[str, Steps]) -> dict[str, Combination]:
         """Return the least step of each of `series` that meets it, the earliest steps first."""
         brackets = {kind: Bracket(STEP_COUNT, STEP_COUNT - 1, STEP_COUNT) for kind in series}
@@ -155,10 +149,14 @@ class RemedySearch:
     list_series: Callable[[list[Outcome]], list[Series]]
     seed: int
 
-    def _validate_remedy(
-        self, kind: str, reduction: Reduction, samples: list[Sample], attempt: int
+    def _reduce_and_validate(
+        self, kind: str, changes: Combination, samples: list[Sample], attempt: int
     ) -> Remedy:
-        runner, settings, (changes, is_minimal) = self.losses.runner, self.settings, reduction
+        runner, settings = self.losses.runner, self.settings
+        requirement = _Requirement(self.losses, settings, samples)
+        changes, is_minimal = reduce_remedy(
+            changes, lambda _, candidate, others: requirement.is_met(candidate, others)
+        )
         unseen = runner.model.draw_samples(self.seed, f"remedy {attempt}", VALIDATION_SAMPLE_COUNT)
         validation = validate_trials(
             runner,
@@ -172,12 +170,14 @@ class RemedySearch:
     def _enlarge_remedy(self, remedy: Remedy, failures: Outcomes) -> Remedy | None:
         """Fit `remedy` to the samples that it failed in validation, until it passes on others."""
         runner, settings, kind = self.losses.runner, self.settings, remedy.name
-        max_test_count = MAX_TESTS_PER_PART * (len(list_parts(remedy.changes)) + 1)
+        max_count = MAX_GROWTH_FACTOR * (len(list_parts(remedy.changes)) + 1)
         for attempt in range(1, MAX_VALIDATION_COUNT):
             failed_samples = remedy.validation.failed_samples
             failures = failures | measure_samples(runner, _LABEL, settings, failed_samples)
-            if not (steps := _list_steps(self.list_series([*failures.values()])).get(kind)):
+            steps = _list_steps(self.list_series([*failures.values()])).get(kind, [])
+            if not (steps := [step for step in steps if len(list_parts(step)) <= max_count]):
                 break
+            steps += steps[-1:] * (STEP_COUNT - len(steps))
             outcomes = runner.run_trials(_LABEL, list_trials(settings, failed_samples, steps[-1]))
             curable = [
                 sample
@@ -188,13 +188,10 @@ class RemedySearch:
             if len(failed_samples) - len(curable) > max(1, tolerated_count):
                 break
             samples = curable + remedy.samples
-            requirement = _Requirement(self.losses, settings, samples)
-            if not (cures := requirement.bisect_steps({kind: steps})):
+            cures = _Requirement(self.losses, settings, samples).bisect_steps({kind: steps})
+            if not cures:
                 break
-            reduction = requirement.reduce_changes(cures[kind], max_test_count)
-            if not reduction.is_minimal and runner.remaining_seconds:
-                break
-            remedy = self._validate_remedy(kind, reduction, samples, attempt)
+            remedy = self._reduce_and_validate(kind, cures[kind], samples, attempt)
             if remedy.validation.has_passed:
                 return remedy
             if not remedy.validation.has_failed:
@@ -216,9 +213,7 @@ class RemedySearch:
             cures = requirement.bisect_steps(combined) | cures
         remedies = []
         for kind, changes in cures.items():
-            remedies.append(
-                self._validate_remedy(kind, requirement.reduce_changes(changes), samples, 0)
-            )
+            remedies.append(self._reduce_and_validate(kind, changes, samples, 0))
             yield replace(remedies[-1], is_fitted_to_required=is_required)
         failed = [remedy for remedy in remedies if remedy.validation.has_failed]
         for remedy in failed:
