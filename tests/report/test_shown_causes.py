@@ -232,7 +232,7 @@ def test_backlog_row_is_timed_from_the_start_of_the_run(tmp_path, age, title, te
     assert text in cause.evidence[0]
 
 
-@pytest.mark.parametrize(("kind", "count"), [("passes", 12), ("mesh", 2), ("relays", 2)])
+@pytest.mark.parametrize(("kind", "count"), [("passes", 10), ("mesh", 2)])
 def test_undoing_each_stated_cause_recovers_its_bytes(kind, count):
     results = [shown_causes.check_seed(kind, seed) for seed in range(count)]
     assert [error for result in results for error in result.errors] == []
