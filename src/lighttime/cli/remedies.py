@@ -1,6 +1,5 @@
 """The replays with which `report`, `explain` and `compare` test their advice."""
 
-import contextlib
 from typing import TYPE_CHECKING, Annotated, Final
 
 import msgspec
@@ -91,23 +90,14 @@ def _save_advice(run: "FinishedRun", report: "RemedyReport") -> "RemedyReport":
 def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
     """Replay the candidate changes for `run`, if it has any. Its directory caches the result."""
     from lighttime.analysis.explain.remedies import is_improvable
-    from lighttime.analysis.trial.digests import compute_context_digest, compute_plugin_digest
-    from lighttime.plan.file_system import replace_file
+    from lighttime.analysis.result_cache import ResultCache
     from lighttime.scenario.changes import RemedyReport
 
     if not is_improvable(run):
         return None
-    path = run.directory / _CACHE_NAME
-    key = compute_context_digest(
-        (run.summary.digest, compute_plugin_digest(run.run_config.settings))
-    )
-    with contextlib.suppress(OSError, msgspec.DecodeError):
-        cached_key, cached_seconds, report = msgspec.json.decode(
-            path.read_bytes(), type=tuple[str, float, RemedyReport]
-        )
-        is_usable = report.baseline is not None or not report.attempts
-        if is_usable and cached_key == key and cached_seconds >= seconds:
-            return _save_advice(run, report)
+    cache = ResultCache(run, _CACHE_NAME, RemedyReport)
+    if (report := cache.read_result(seconds)) and (report.baseline or not report.attempts):
+        return _save_advice(run, report)
     if run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
         return RemedyReport(None, None, [])
 
@@ -116,7 +106,5 @@ def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
     spent_seconds = attribute_misses(run, FAULT_BUDGET_SHARE * seconds).seconds
     report = _replay_changes(run, max(0, seconds - spent_seconds))
     if not report.error:
-        # The run directory may be read-only.
-        with contextlib.suppress(OSError), replace_file(path, sync=False) as temporary_path:
-            temporary_path.write_bytes(msgspec.json.encode((key, seconds, report)))
+        cache.write_result(seconds, report)
     return _save_advice(run, report)
