@@ -31,7 +31,7 @@ must last to the end of its stage, which discards most changes that merely shift
 
 | Option | Result |
 |---|---|
-| More rules, or more corrections by replay | Not tried again. No local rule sees a second hop, and four of the five cases above passed through the corrections. |
+| More rules, or more corrections by replay | Not tried again. No local rule sees a second hop, or what routing could have done. |
 | One replay per candidate, each alone | Not built. Faults in series gain nothing alone, and a week has hundreds of outages. |
 | Shapley values | Not built: a replay per subset, and a share that no single replay reproduces. |
 | **Cumulative stages with bisection** | Chosen. The cases above take 2 to 25 replays. |
@@ -44,7 +44,13 @@ because a faster link cures nearly anything.
 
 `python -m verification.shown_causes`, on 100 seeds of each kind from 2000. Seeds 0 to 59 were used in development.
 
-RESULTS
+| Kind | Plans that lose data | Bytes with a cause | Plans with at least 90% | False causes |
+|---|---|---|---|---|
+| `passes` | 68 | 99.7% | 67 | 0 |
+| `mesh` | 55 | 100.0% | 54 | 0 |
+| `relays` | 76 | 100.0% | 76 | 0 |
+
+Seeds 1000 to 1099, shortly before the last changes, gave 99.3%, 98.2% and 99.8%, and no false cause.
 
 A cause is false if the scenarios with and without it, written to files, loaded and audited, differ by less than its bytes.
 The check shares the construction of those scenarios with the product, but not the measurement.
