@@ -14,3 +14,6 @@ generators start both directions together, so no test showed it.
 | Damage one window of the longest pass, and shift it to the others | Rejected. A short uplink in a long track would be damaged less often, and by other fractions, than the model states. |
 
 A plan whose passes repeat with a period of one light time is ambiguous; transmit time then decides.
+
+The faults `lost`, `late` and `cut_short`, and so `tune --tolerate pass`, had the same mistake: they damaged only the
+passes in progress at one instant. A selected link that is idle at that instant now gets the fault in the same track.

@@ -1,7 +1,9 @@
 import pytest
 
 from lighttime.plan.constants import SECOND
+from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.intervals import find_passes
+from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import ErrorModel
 from lighttime.scenario.tracks import find_tracks
 from tests.support.scenarios import make_run_config, make_scenario
@@ -46,6 +48,38 @@ def test_lost_track_loses_both_directions(downlink, uplinks):
     assert 8 <= len(lost_tracks) <= 28
     assert list_lost_tracks(actual, 1) == lost_tracks
     assert len(actual.start) == (TRACK_COUNT - len(lost_tracks)) * len(periods)
+
+
+def list_outages(scenario):
+    return [(fault.start // SECOND, fault.end // SECOND) for fault in scenario.faults]
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected"),
+    [
+        ('kind = "lost"\nlink = "a<->b"', [(1000, 1300), (280, 580)]),
+        ('kind = "lost"\nlink = "a->b"', [(1000, 1300)]),
+        ('kind = "late"\nlink = "a<->b"\nduration = 60', [(1000, 1060), (280, 340)]),
+        ('kind = "interrupted"\nlink = "a<->b"\nduration = 60', [(1100, 1160)]),
+    ],
+)
+def test_two_way_fault_reaches_the_shifted_direction(tmp_path, fault, expected):
+    rows = ["a,b,1000,1300", "b,a,280,580", "a,b,9000,9300", "b,a,8280,8580"]
+    (tmp_path / "plan.csv").write_text(
+        "source,destination,start (s),end (s),rate (bit/s),delay (s)\n"
+        + "".join(f"{row},1000,{DELAY}\n" for row in rows)
+    )
+    (tmp_path / "scenario.toml").write_text(
+        f'[files]\nplanned_contacts = "plan.csv"\n[[faults]]\nat = 1100\n{fault}\n'
+    )
+    assert list_outages(load_scenario(tmp_path)) == expected
+
+
+def test_tolerated_pass_is_lost_in_both_directions():
+    contacts = [make_pass("a", "b", 1000, 1300), make_pass("b", "a", 280, 580)]
+    change = Change("", lost_pass=((0, 1), 1000 * SECOND))
+    scenario = change_scenario(make_scenario(contacts), change)
+    assert list_outages(scenario) == [(1000, 1300), (280, 580)]
 
 
 def count_tracks(contacts):

@@ -217,7 +217,7 @@ def change_scenario(scenario: Scenario, change: Change) -> Scenario:
         links, time = change.lost_pass
         table = FaultTable("lost", at=time)
         passes = find_passes(plan.get_scheduled_plan().contacts)
-        faults = faults + build_pass_faults(table, list(links), passes)
+        faults = faults + build_pass_faults(table, list(links), plan, passes)
     return replace(
         scenario,
         plan=scale_traffic(replace(plan, flows=flows), change.load),

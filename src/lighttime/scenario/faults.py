@@ -10,12 +10,13 @@ from lighttime.plan.constants import NEVER
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.units import format_duration
-from lighttime.scenario.intervals import find_passes
+from lighttime.scenario.intervals import find_passes, select_rows
 from lighttime.scenario.model import LinkFault
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import Crash, PlanRevision
 from lighttime.scenario.schema import Entry, FaultTable
+from lighttime.scenario.tracks import find_tracks
 
 CHANGE_KEYS: Final = ("rate", "delay", "loss", "burst")
 _OUTAGE_KEYS: Final = {"link_type", "announced"}
@@ -68,16 +69,21 @@ def _find_links(table: FaultTable, plan: Plan, resolver: NodeResolver) -> list[i
     return links
 
 
-def build_pass_faults(table: FaultTable, links: list[int], passes: ContactTable) -> list[LinkFault]:
-    """Damage the pass of each link that is in progress at `table.at`."""
+def build_pass_faults(
+    table: FaultTable, links: list[int], plan: Plan, passes: ContactTable
+) -> list[LinkFault]:
+    """Damage the pass of each link that is in progress at `table.at`, or else is in its track."""
     time, duration = table.at or 0, table.duration or 0
+    passes = select_rows(passes, np.flatnonzero(np.isin(passes.link, links)))
+    is_damaged = (passes.start <= time) & (time < passes.end)
+    is_idle_link = ~np.isin(passes.link, passes.link[is_damaged])
+    if table.kind != "interrupted" and is_idle_link.any():
+        tracks = find_tracks(plan, passes)
+        is_damaged |= is_idle_link & np.isin(tracks, tracks[is_damaged])
     faults = []
-    for link in links:
-        first, last = passes.offsets[link : link + 2]
-        row = first + passes.end[first:last].searchsorted(time, "right")
-        if row == last or passes.start[row] > time:
-            continue
-        start, end = int(passes.start[row]), int(passes.end[row])
+    for link, start, end in (
+        np.array([passes.link, passes.start, passes.end]).T[is_damaged].tolist()
+    ):
         outage_start, outage_end = {
             "lost": (start, end),
             "late": (start, min(end, start + duration)),
@@ -88,9 +94,8 @@ def build_pass_faults(table: FaultTable, links: list[int], passes: ContactTable)
         faults.append(LinkFault([link], outage_start, outage_end, outage=True, announced=announced))
     if not faults:
         message = f"link {table.link!r} has no planned contact at {format_duration(time)}"
-        rows = np.flatnonzero(np.isin(passes.link, links))
-        if len(rows):
-            row = rows[np.maximum(passes.start[rows] - time, time - passes.end[rows]).argmin()]
+        if len(passes.start):
+            row = np.maximum(passes.start - time, time - passes.end).argmin()
             message += (
                 f"; the nearest is from {format_duration(int(passes.start[row]))} to "
                 f"{format_duration(int(passes.end[row]))}"
@@ -143,7 +148,7 @@ def build_faults(
                     )
                 faults.append(fault)
             else:
-                faults += build_pass_faults(table, _find_links(table, plan, resolver), passes)
+                faults += build_pass_faults(table, _find_links(table, plan, resolver), plan, passes)
         except InputError as error:
             for problem in error.problems:
                 entry.report_problem("", problem)

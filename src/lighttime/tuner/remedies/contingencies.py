@@ -19,6 +19,7 @@ from lighttime.scenario.changes import Change
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.run_config import Crash
+from lighttime.scenario.tracks import find_tracks
 from lighttime.tuner.search.combinations import Combination
 from lighttime.tuner.search.stages import Outcomes, measure_samples
 from lighttime.tuner.trials.bracket import Bracket
@@ -60,11 +61,15 @@ def describe_pass(plan: Plan, item: Pass) -> str:
 
 
 def _list_lost_passes(plan: Plan, outcome: Outcome) -> list[Change]:
-    changes: dict[object, Change] = {}
+    passes = find_passes(plan.contacts)
+    tracks = find_tracks(plan, passes)
+    changes: dict[tuple[int, ...], Change] = {}  # by track
     for item in outcome.critical_passes:
+        is_current = (passes.start <= item.start) & (item.start < passes.end)
+        key = tuple(tracks[is_current & (passes.link == item.link)].tolist())
         lost_pass = list_link_pair(plan, item.link), item.start
         text = f"the pass {describe_pass(plan, item)}"
-        changes.setdefault(lost_pass, Change(text, group="pass", lost_pass=lost_pass))
+        changes.setdefault(key, Change(text, group="pass", lost_pass=lost_pass))
     return list(changes.values())
 
 
