@@ -2,87 +2,62 @@
 
 import contextlib
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
-from typing import Final
-
-import numpy as np
-from msgspec import structs
+from typing import Final, NamedTuple
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.ranking import compute_miss_score
-from lighttime.plan.constants import SECOND, UNLIMITED
-from lighttime.plan.model import Flow, Plan
-from lighttime.plan.overrides import get_flow_settings
+from lighttime.plan.model import Plan
 from lighttime.scenario.changes import Attempt, Change, RemedyReport, change_settings
-from lighttime.scenario.intervals import find_passes, overlay_contacts, remove_windows
-from lighttime.scenario.model import ContactInputs, ErrorModel, LinkFault, Scenario
+from lighttime.scenario.intervals import overlay_contacts
+from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.writer import is_written_flow
-from lighttime.tuner.remedies.plan_changes import DEFERRAL_GROUP, list_remedy_series
+from lighttime.tuner.remedies.plan_changes import list_limit_series, list_pass_series
+from lighttime.tuner.remedies.reduction import Reduction, reduce_remedy
 from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, list_delivery_changes
 from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
 from lighttime.tuner.trials.samples import SampleModel
 
 _STEPS: Final = (7, 10, -1)  # the factors 2 and 8, and the largest
-_PASS_STEPS: Final = (0, 6, -1)  # one pass, the square root of their number, and all
+_SEARCH_SHARE: Final = 0.5  # of the remaining time, for one stage; the rest is for later steps
+_PASS_STEPS: Final = (4, 8, -1)  # the cube root of the number of passes, its square, and all
 
 
-def _derive_contact_inputs(run_config: RunConfig) -> ContactInputs:
-    """Return inputs that give the run's contacts, but say nothing of the time between them."""
-    plan, radio = run_config.plan, run_config.radio
-    announced = find_passes(remove_windows(plan.contacts, radio.offsets, radio.start, radio.end))
-    rows = np.column_stack([announced.link, announced.start, announced.end]).tolist()
-    faults = [
-        LinkFault([link], start, end, outage=True, announced=True, includes_acquisition=True)
-        for link, start, end in rows
-    ]
-    return ContactInputs(run_config.actual, faults, run_config.crashes, ErrorModel(), None)
+class Candidates(NamedTuple):
+    """The changes to try, cheapest first. The search ends with the first list that delivers."""
+
+    corrections: Sequence[Change] = ()
+    protocol_settings: Sequence[Change] = ()
+    limits: Sequence[Change] = ()  # lifetimes and storage budgets
+    passes: Sequence[Change] = ()
 
 
-def rebuild_scenario(run_config: RunConfig) -> Scenario:
-    """Return a scenario that resolves to `run_config`."""
-    plan, settings = run_config.plan, run_config.settings
-    inputs = run_config.contact_inputs or _derive_contact_inputs(run_config)
-    default_lifetime = plan.end + (inputs.uncut.start if inputs.uncut else 0) + SECOND
-
-    def restore_flow(flow: Flow) -> Flow:
-        if get_flow_settings(settings, flow).lifetime:  # a stated one would become a deadline
-            flow = flow.replace_lifetime(default_lifetime)
-        return structs.replace(flow, max_fragment_size=UNLIMITED, leading_row_count=0)
-
-    return Scenario(
-        run_config.name,
-        replace(plan, flows=[*map(restore_flow, plan.flows)]),
-        settings=settings,
-        seed=run_config.seed,
-        revisions=run_config.revisions,
-        **structs.asdict(inputs),
-    )
-
-
-def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> list[Change]:
+def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> Candidates:
     """Return what `tune` would try for a run with `outcome`, in three sizes of each remedy."""
     plan, settings = run_config.plan, run_config.settings
     measured = replace(plan, contacts=overlay_contacts(plan.contacts, run_config.actual))
     hops = HopClasses(measured, settings)
-    changes = list(list_corrections(hops, settings, settings))
-    if not outcome.is_on_time:
-        series = list_remedy_series(plan, settings, [outcome], None)
-        series.sort(key=lambda steps: steps[0].affects_plan)
-        changes += list_delivery_changes(hops, settings)
-        for steps in series:
-            if steps[0].added_contacts and not run_config.contact_inputs:
-                continue  # the faults outside the run's passes are unknown
-            if steps[0].group != DEFERRAL_GROUP:  # it delivers none of the missed submissions
-                changes += map(steps.__getitem__, _PASS_STEPS if steps[0].affects_plan else _STEPS)
-    return [
-        change
-        for change in dict.fromkeys(changes)
-        if change.affects_plan or change_settings(settings, [change]) != settings
-    ]
+
+    def select_effective(changes: Iterable[Change]) -> list[Change]:
+        unique = dict.fromkeys(changes)
+        return [item for item in unique if change_settings(settings, [item]) != settings]
+
+    corrections = select_effective(list_corrections(hops, settings, settings))
+    if outcome.is_on_time:
+        return Candidates(corrections)
+    limit_series, pass_series = list_limit_series(plan, [outcome], None), []
+    if run_config.contact_inputs:  # otherwise the faults outside the run's passes are unknown
+        pass_series = list_pass_series(rebuild_scenario(run_config), plan, [outcome], None)
+    return Candidates(
+        corrections,
+        select_effective(list_delivery_changes(hops, settings, [outcome])),
+        select_effective(steps[step] for steps in limit_series for step in _STEPS),
+        [*dict.fromkeys(steps[step] for step in _PASS_STEPS for steps in pass_series)],
+    )
 
 
 def _summarize_attempt(plan: Plan, changes: Combination, outcome: Outcome) -> Attempt:
@@ -102,19 +77,85 @@ def _summarize_attempt(plan: Plan, changes: Combination, outcome: Outcome) -> At
     )
 
 
+class _AdviceSearch:
+    """Finds the best changes of ever more costly stages. `experiment` has one sample."""
+
+    def __init__(self, experiment: Experiment) -> None:
+        self._experiment, self._runner = experiment, experiment.runner
+        self._changes: list[Change] = []  # that have been replayed alone
+        self.is_finished = True  # False once the budget has ended a step
+
+    def is_on_time(self, changes: Combination) -> bool:
+        return any(item.is_on_time for item in self._experiment.results.get(changes, []))
+
+    @property
+    def is_cured(self) -> bool:
+        experiment = self._experiment
+        return experiment.seeks_delivery and any(map(self.is_on_time, experiment.results))
+
+    @contextlib.contextmanager
+    def limit_time(self, share: float = 1) -> Iterator[None]:
+        """End the block after `share` of the remaining time."""
+        deadline = self._runner.deadline
+        self._runner.deadline -= (1 - share) * self._runner.remaining_seconds
+        try:
+            yield
+        except OutOfTimeError:
+            self.is_finished = False
+        self._runner.deadline = deadline
+
+    def replay_alone(self, changes: Iterable[Change]) -> None:
+        """Replay each of `changes`, in order, until one is on time."""
+        singles = [*zip(changes)]
+        try:
+            for index, single in enumerate(singles):
+                if not self.is_cured:
+                    self._experiment.replay_combinations([single], singles[index + 1 :])
+        except OutOfTimeError:
+            self._experiment.replay_combinations(singles)  # collects those of idle workers
+
+    def search_stage(self, changes: Sequence[Change]) -> None:
+        """Replay `changes` alone and, unless one is on time, combined with the earlier ones."""
+        experiment = self._experiment
+        with self.limit_time(_SEARCH_SHARE):
+            self.replay_alone(changes)
+        # A change that was too slow alone would delay each round.
+        self._changes += [item for item in changes if (item,) in experiment.results]
+        if changes and not self.is_cured:
+            with self.limit_time(_SEARCH_SHARE):
+                experiment.find_best_combination(self._changes)
+
+    def reduce_best(self) -> Reduction:
+        experiment = replace(self._experiment, results=dict(self._experiment.results))
+
+        def can_replace(old: Combination, new: Combination, others: Iterable[Combination]) -> bool:
+            experiment.replay_combinations([new], others)
+            if not (effect := experiment.compare_combinations(old, new)):
+                return False
+            if experiment.seeks_delivery:
+                return not effect.delivers_less
+            gain = experiment.compare_combinations((), new)
+            return bool(gain and gain.is_better and not effect.reverse.is_better)
+
+        best = experiment.select_best_combination()
+        if self.is_cured:  # even if its gain over another result is small
+            best = next(filter(self.is_on_time, sorted(experiment.results, key=len)))
+        return reduce_remedy(best, can_replace)
+
+
 def try_remedies(
     run_config: RunConfig,
-    changes: Sequence[Change],
+    candidates: Candidates,
     seconds: float,
     job_count: int | None = None,
     *,
     executor: Executor | None = None,
     measure_baseline: Callable[[], Outcome] | None = None,
 ) -> RemedyReport:
-    """Replay `changes`, singly and combined, for at most `seconds`.
+    """Replay `candidates`, singly and combined, for at most `seconds`.
 
-    Client bundles are not replayed. The replay without changes starts after the first round's
-    others; if it does not finish, `measure_baseline` supplies the run's own outcome.
+    Client bundles are not replayed. If the replay without changes does not finish,
+    `measure_baseline` supplies the run's own outcome.
     """
     deadline, model = time.monotonic() + seconds, SampleModel(rebuild_scenario(run_config))
     with open_runner(model, None, Observer(), job_count, executor=executor) as runner:
@@ -122,29 +163,45 @@ def try_remedies(
         experiment = Experiment(
             runner, "Replaying remedies", run_config.settings, [model.own_sample]
         )
-        with contextlib.suppress(OutOfTimeError):
-            experiment.replay_combinations([*zip(changes), combine_mildest(changes), ()])
-        if measure_baseline and experiment.results and () not in experiment.results:
-            experiment.results[()] = [measure_baseline()]
-        experiment.seeks_delivery = any(
-            not item.is_on_time for item in experiment.results.get((), [])
-        )
-        try:
-            best = experiment.find_best_combination(changes)
-        except OutOfTimeError:
-            best = experiment.select_best_combination()
+        search, results = _AdviceSearch(experiment), experiment.results
+        corrections, protocol_settings, limits, passes = candidates
+        singles = [*zip([*corrections, *protocol_settings, *limits])]
+        # Poor settings replay slowly, so the first replays undo them all.
+        corrected = [combine_mildest([*corrections, *items]) for items in ((), limits)]
+        with search.limit_time():
+            experiment.replay_combinations([*corrected * bool(corrections), ()], singles)
+        if () not in results:
+            with search.limit_time():  # collects the replays that idle workers have finished
+                experiment.replay_combinations(singles)
+            if measure_baseline and results:
+                results[()] = [measure_baseline()]
+        experiment.seeks_delivery = not search.is_on_time(())
+        search.search_stage([*corrections, *protocol_settings])
+        search.search_stage(limits)
+        reductions = [search.reduce_best()]
+        if passes and not search.is_cured:
+            search.search_stage(passes)
+            reductions.append(search.reduce_best())
+        experiment.replay_combinations(item.changes for item in reductions if item.changes)
     attempts = {
-        key: _summarize_attempt(run_config.plan, key, item)
-        for key, (item,) in experiment.results.items()
+        key: _summarize_attempt(run_config.plan, key, item) for key, (item,) in results.items()
     }
     baseline = attempts.pop((), None)
+    best, best_settings = (attempts.get(reductions[index].changes) for index in (-1, 0))
     ranked = sorted(
         attempts.values(),
         key=lambda item: (
-            item.changes != best,
-            compute_miss_score(experiment.results[item.changes]),
+            item != best,
+            compute_miss_score(results[item.changes]),
             len(item.changes),
         ),
     )
-    untried = [change for change in changes if (change,) not in attempts]
-    return RemedyReport(baseline, attempts.get(best), ranked, untried, runner.last_error)
+    return RemedyReport(
+        baseline,
+        best,
+        ranked,
+        runner.last_error,
+        best_settings=best_settings if best and best.needs_scenario else None,
+        is_finished=search.is_finished,
+        is_minimal=all(item.is_minimal for item in reductions),
+    )
