@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 import lighttime
+from lighttime.client import Client
 from lighttime.cluster.launch import epoch_change, provisioning
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.manifest import read_manifest
@@ -15,6 +16,15 @@ from lighttime.plan.errors import InputError
 from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
 from tests.support.commands import capture_command
 from tests.support.paced_cluster import Cluster, is_rejoined
+
+FULL_VOTER_DISK = """
+import errno, os, sys
+def fail_rename(event, arguments):
+    path = str(arguments[1]) if event == "os.rename" else ""
+    if path.startswith({prefix!r}) and path.endswith("voter.json"):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+sys.addaudithook(fail_rename)
+"""
 
 
 @pytest.fixture
@@ -111,6 +121,47 @@ def test_omitted_host_that_has_later_commits_than_a_restored_one_is_needed(clust
     cluster.check_bundles()
 
 
+def test_host_is_also_asked_at_the_address_that_its_name_has_left(cluster, tmp_path):
+    cluster.start_run("a")
+    (tmp_path / "new").mkdir()
+    cluster.copy_disk("a", "new/a")
+    cluster.submit_bundle("late")
+    original, cluster.daemons["a"] = cluster.daemons["a"], cluster.testbed.start_daemon("new/a")
+    output = cluster.start_resume("a").wait_for_exit(2)
+    assert f"omits a at 127.0.0.1 port {original.port}, which knows of later commits" in output
+    cluster.check_bundles()
+
+
+def test_voter_with_a_full_disk_delays_no_majority(cluster, tmp_path, customize_python):
+    customize_python(FULL_VOTER_DISK.format(prefix=f"{tmp_path / 'c'}/"))
+    cluster.start_run("abc")
+    cluster.move_run("ab")
+    cluster.submit_bundle("late")
+    assert not list(tmp_path.glob("c/runs/*/control/voter.json"))
+    cluster.check_bundles()
+
+
+@pytest.mark.parametrize("host_names", ["ac", "abc"])
+def test_restored_host_is_not_the_only_source_of_a_store(cluster, host_names):
+    cluster.start_run("abc")
+    backup = cluster.copy_disk("a", "backup")
+    with Client(cluster.run_directory) as client:
+        for source, destination in 3 * [("rover", "earth"), ("earth", "rover")]:
+            client.submit(source, destination, b"late")
+    cluster.daemons["a"].cut_power()
+    cluster.replace_disk("b")
+    cluster.replace_disk("a", backup)
+    assert not is_rejoined(cluster.daemons["a"])
+    assert "host a has an old disk" in cluster.start_resume(host_names).wait_for_exit(2)
+
+
+def test_run_ends_without_a_host_that_has_no_replica(cluster):
+    cluster.start_run("abv")
+    cluster.daemons["v"].cut_power()
+    cluster.submit_bundle("late")
+    cluster.check_bundles()
+
+
 def test_forced_run_fails_every_audit(cluster, tmp_path, capsys):
     cluster.start_run("ab")
     lose_run_directory(cluster)
@@ -132,6 +183,25 @@ def test_forced_run_fails_every_audit(cluster, tmp_path, capsys):
     lose_run_directory(cluster)
     run = lighttime.resume_run(cluster.run_directory, hosts=cluster.write_hosts_file("bc"))
     assert [violation.check for violation in run.summary.violations] == ["evidence.forced"]
+
+
+def test_directory_with_the_majority_is_told_to_omit_a_forced_host(cluster, tmp_path):
+    cluster.start_run("abc")
+    cluster.daemons["c"].cut_power()
+    cluster.move_run("ab")
+    cluster.submit_bundle("late")
+    cluster.launcher.kill()
+    for name in "ab":
+        cluster.daemons[name].cut_power()
+    original = cluster.run_directory.rename(tmp_path / "original")
+    cluster.start_daemons("c")
+    cluster.start_resume("c", "--force")
+    wait_for_status(cluster.run_directory, "running")
+    lose_run_directory(cluster)
+    original.rename(cluster.run_directory)
+    cluster.start_daemons("a", "b")
+    assert "has begun an epoch on c, which" in cluster.start_resume("abc").wait_for_exit(2)
+    cluster.check_bundles()
 
 
 def test_force_has_no_effect_on_a_run_with_a_majority(cluster):

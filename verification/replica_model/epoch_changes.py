@@ -14,8 +14,10 @@ from lighttime.plan.errors import InputError
 from verification.replica_model.cluster import Machine, Process
 from verification.replica_model.launchers import Launcher
 from verification.replica_model.oracle import ViolationError
+from verification.replica_model.voting import Electorate
 
 MAX_ATTEMPT_COUNT = 10
+COMMIT_TIMEOUT = 60  # steps
 
 
 class EpochChange:
@@ -88,7 +90,7 @@ class EpochChange:
         ):
             self._launcher.write_manifest(layout, is_deployed=directory.is_deployed)
             return True
-        record = EpochRecord((yield from self._plan_next_epoch(survey, has_failed)))
+        record = EpochRecord((yield from self._plan_next_epoch(voters, survey, has_failed)))
         if not survey.has_majority():
             self._oracle.record_choice(survey.record, record)
             yield from voters.run_procedure(proposer.announce_record(survey.votes, record))
@@ -119,8 +121,31 @@ class EpochChange:
             self._has_changed_disk = True
         return True
 
-    def _plan_next_epoch(self, survey: Survey, has_failed: bool) -> Generator[None, None, Layout]:
-        layout = self._layout
+    def _has_omitted_commits(
+        self, voters: Electorate, survey: Survey, required_epoch: int
+    ) -> Generator[None, None, bool]:
+        if self._layout.is_forced:
+            return False
+        listed = self._reach_hosts()
+        omitted = {
+            voter.label: voter.disk.copy_files()
+            for voter in voters.list_answering_voters(survey).difference(listed)
+            if isinstance(voter, Machine) and self._cluster.can_reach(self._directory, voter)
+        }
+        extents = {name: disk.get_commit_extents(required_epoch) for name, disk in omitted.items()}
+        for _ in range(COMMIT_TIMEOUT):
+            listed_extents = [machine.disk.get_commit_extents(required_epoch) for machine in listed]
+            if not epochs.describe_omitted_commits(self._layout, extents, listed_extents):
+                if survey.has_majority() and not self._is_forced:
+                    self._oracle.check_omission(omitted, listed)
+                return False
+            yield
+        return True
+
+    def _plan_next_epoch(
+        self, voters: Electorate, survey: Survey, has_failed: bool
+    ) -> Generator[None, None, Layout]:
+        layout, needs_force = self._layout, has_failed or not survey.has_majority()
         is_deployed = self._is_deployed
         if not self._is_owner(layout):
             original = self._cluster.find_original_directory(self._directory, layout)
@@ -132,14 +157,17 @@ class EpochChange:
                 layout, survey.record.has_started, inventories, is_deployed
             )
             is_forced = self._is_forced and (
-                has_failed
-                or not survey.has_majority()
-                or epochs.lacks_current_replica(layout, inventories, epoch)
+                needs_force or epochs.lacks_current_replica(layout, inventories, epoch)
             )
             return epochs.plan_epoch(layout, self._hosts, inventories, epoch, is_forced=is_forced)
 
         yield
         next_layout = plan_layout()
+        if (yield from self._has_omitted_commits(voters, survey, next_layout.required_epoch)):
+            if not self._is_forced:
+                raise InputError("an omitted host knows of later commits")
+            needs_force = True
+            next_layout = plan_layout()
         if not (next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames):
             for host in self._hosts:
                 yield

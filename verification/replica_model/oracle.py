@@ -1,10 +1,11 @@
 """Judges what the model's clients see. It uses no decision of the product.
 
 A *fact* is a confirmed operation or a chosen epoch record. Its *witnesses* are the disks on which
-the product has recorded it, and for an operation the client that keeps its receipts. A disk ceases
-to be one when a fault removes the fact, or when the operator declares the disk lost:
+the product has recorded it, other than in an incomplete replica, and for an operation the client
+that keeps its receipts. A disk ceases to be one when a fault removes the fact, or when the operator
+declares the disk lost:
 
-- for an operation, by resuming the run without that host;
+- for an operation, by resuming the run without that host, which must not answer at that time;
 - for a record, by a `resume` that the disk does not answer. Only the run directory that began the
   epoch may declare a host lost in that way, and any `resume` a run directory.
 
@@ -22,6 +23,7 @@ from lighttime.cluster.placement.layout import Layout
 from verification.replica_model.cluster import (
     NODE_NAMES,
     Cluster,
+    Disk,
     Machine,
     Operation,
     Replica,
@@ -59,6 +61,7 @@ class Oracle:
         self._witnesses: dict[Fact, set[Voter]] = defaultdict(set)
         self._recipients: dict[Fact, set[Voter]] = defaultdict(set)  # former witnesses too
         self._rolled_back: set[Fact] = set()
+        self._forgotten: set[Fact] = set()  # rolled back and unwitnessed when a record was chosen
         self._replaced_machines: set[Voter] = set()
         self._duplicates: set[Voter] = set()  # two disks that vote under one name
         self._declared_lost: dict[Fact, dict[RunDirectory, set[Voter]]] = defaultdict(dict)
@@ -160,6 +163,11 @@ class Oracle:
         if base is not None:
             self._check_successor(get_key(base), record)
         self.chain.append(record)
+        self._forgotten.update(
+            fact
+            for fact in self._rolled_back
+            if not self._witnesses[fact].difference(*self._declared_lost[fact].values())
+        )
         self._cluster.log_event(
             f"{describe_epoch(record.layout)} is chosen to start"
             if record.has_started
@@ -180,6 +188,8 @@ class Oracle:
             index = keys.index(start_key)  # a launcher that has missed the start may assume it
         if index < len(keys) - 1:
             text = f"fork: {describe_epoch(record.layout)} is a second successor"
+            if get_key(record) in self._forgotten:  # its proposer counted a lost acceptance
+                raise LimitReachedError(text)
             self._report_outdated_record(index, record.layout, text)
 
     def _find_machines(self, layout: Layout) -> set[Voter]:
@@ -192,9 +202,9 @@ class Oracle:
         base = self.chain[index].layout
         known = self._find_machines(base) | self._find_machines(layout)
         identities = {layout.directory} if layout.epoch_id != base.epoch_id else set()
-        # An old disk of a sole voter waits for `resume`, but an original that runs on does not.
-        is_sole = len(base.hosts) == 1 and not self._find_machines(base) & self._duplicates
-        if is_sole or len(base.hosts) % 2 == 0:
+        # An old disk needs that vote or its `resume`, but a copy's original runs on without them.
+        needs_directory = len(base.hosts) == 1 or len(base.hosts) % 2 == 0
+        if needs_directory and not self._find_machines(base) & self._duplicates:
             identities.add(base.directory)
         known.update(d for d in self._cluster.directories.values() if d.identity in identities)
         fact = get_key(self.chain[index + 1])
@@ -208,6 +218,16 @@ class Oracle:
             labels = ", ".join(sorted(witness.label for witness in witnesses))
             raise ViolationError(f"{text}, although it is witnessed by {labels}")
         raise LimitReachedError(text)
+
+    def check_omission(self, omitted: dict[str, Disk], listed: list[Machine]) -> None:
+        """An unforced epoch is planned on `listed`, without the `omitted` voters that answer."""
+        replicas = (r for m in listed for r in (*m.disk.stores.values(), *m.disk.mirrors.values()))
+        kept = {operation for replica in replicas for operation in replica.operations}
+        for label, disk in sorted(omitted.items()):
+            if lost := self.confirmed.keys() & disk.list_operations() - kept:
+                raise ViolationError(
+                    f"omission: only {label} has witnessed operation {min(lost).number}"
+                )
 
     def check_replacement(self, machine: Machine, old: Replica, new: Replica) -> None:
         """Beyond the limit too, no replica loses a frame that it knows to be confirmed."""

@@ -27,6 +27,7 @@ from lighttime.cluster.placement.epochs import (
     HostInventory,
     check_host_names,
     describe_omitted_commits,
+    describe_rolled_back_host,
     find_required_epoch,
     lacks_current_replica,
     plan_epoch,
@@ -44,6 +45,7 @@ from lighttime.transport.cluster_key import read_key
 
 _MAX_ATTEMPT_COUNT: Final = 10
 _MAX_BACKOFF_S: Final = 0.5
+_COMMIT_TIMEOUT_S: Final = 5.0
 
 
 def renew_epoch(
@@ -57,12 +59,10 @@ def renew_epoch(
         with contextlib.closing(_Attempt(run_directory, manifest, hosts_file, force)) as attempt:
             if renewed := attempt.renew_manifest():
                 return renewed
-            manifest = attempt.manifest
+            manifest, errors = attempt.manifest, attempt.list_voter_errors()
         time.sleep(random.uniform(0, _MAX_BACKOFF_S))
-    raise RunError(
-        f"the voters did not agree on an epoch in {_MAX_ATTEMPT_COUNT} attempts; end any other "
-        "`resume` of this run, check the hosts' disks, and repeat this one"
-    )
+    reason = "; ".join(errors) or "another `resume` of this run may be proposing one"
+    raise RunError(f"the voters chose no epoch in {_MAX_ATTEMPT_COUNT} attempts: {reason}")
 
 
 def describe_missing_majority(run_directory: Path, manifest: Manifest) -> str:
@@ -92,6 +92,22 @@ def can_continue_epoch(layout: Layout, statuses: list[HostStatus]) -> bool:
         layout.speed is None
         and all(status.epoch in (layout.epoch, -1) for status in statuses)
         and all(status.is_active for status in current)
+    )
+
+
+def _describe_forced_epoch(layout: Layout, survey: Survey) -> str:
+    """Name the hosts that `resume --force` has taken from the unforced `layout`, or return ""."""
+    names = [
+        target
+        for target, vote in survey.votes.items()
+        if vote.incarnation and vote.state.record.layout.is_forced  # a directory has none
+    ]
+    if layout.is_forced or not names:
+        return ""
+    return (
+        f"`resume --force` from another run directory has begun an epoch on {' and '.join(names)}, "
+        "which lacks what this directory's epoch has accepted since. To continue this directory, "
+        "end each such daemon, move its directory of the run away, and omit it from the hosts file"
     )
 
 
@@ -138,13 +154,16 @@ class _Attempt:
         if self._voters:
             self._voters.close()
 
+    def list_voter_errors(self) -> list[str]:
+        return list(self._voters.errors.values()) if self._voters else []
+
     def renew_manifest(self) -> Manifest | None:
         """Return None if the record has changed, so that another attempt must read it."""
         layout = self.manifest.layout
         statuses = self._deployment.map_hosts(lambda _, host: host.get_status())
         survey = self._voters.survey_voters() if self._voters else None
         if survey and not survey.record.has_epoch_of(layout):
-            self._adopt_epoch(survey.record)
+            self._adopt_epoch(survey)
             return None
         if takeover := describe_takeover(layout, statuses):
             raise InputError(f"{self._run_directory}: {takeover}")
@@ -175,16 +194,19 @@ class _Attempt:
         changes["key_file"] = self._key_file
         return update_manifest(self._run_directory, None, self.manifest.layout.run_id, **changes)
 
-    def _adopt_epoch(self, record: EpochRecord) -> None:
-        """Continue from `record`, unless another directory has superseded this one with it.
+    def _adopt_epoch(self, survey: Survey) -> None:
+        """Continue from the surveyed record, unless it is another directory's.
 
         Only an attempt that succeeds writes `run.json`, so that a refusal changes nothing.
         """
-        manifest, layout = self.manifest, record.layout
+        manifest, layout = self.manifest, survey.record.layout
         is_own = has_begun_epoch(self._run_directory, manifest, layout)
         is_unused = manifest.is_rebuilt and not (self._run_directory / ENDPOINTS_FILE_NAME).exists()
         if not (is_own or is_unused):
-            raise InputError(f"{self._run_directory}: {describe_outdated_directory(layout)}")
+            problem = _describe_forced_epoch(manifest.layout, survey)
+            raise InputError(
+                f"{self._run_directory}: {problem or describe_outdated_directory(layout)}"
+            )
         layout = restore_launcher_keys(layout, [*manifest.layout.hosts, *self._hosts])
         self.manifest = replace(manifest, layout=layout, is_deployed=not is_own)
 
@@ -251,12 +273,34 @@ class _Attempt:
         if self._voters is None or survey is None or layout.is_forced:
             return ""
         listed_names = {host.name for host in self._hosts}
-        disk_names = {survey.votes[name].name for name in listed_names & survey.votes.keys()}
-        omitted_names = survey.votes.keys() - listed_names - disk_names
-        if not (omitted := self._voters.read_commit_extents(omitted_names, required_epoch)):
+        votes = survey.votes
+        # One daemon can be reached under two names.
+        listed_daemons = {votes[name].incarnation for name in listed_names & votes.keys()}
+        names = {name for name, vote in votes.items() if vote.incarnation not in listed_daemons}
+        if not (omitted := self._voters.read_commit_extents(names, required_epoch)):
             return ""
+        deadline = time.monotonic() + _COMMIT_TIMEOUT_S
+        while True:  # a running node sends a frame to its mirror before it writes its own log
+            listed = self._voters.read_commit_extents(listed_names, required_epoch)
+            problem = describe_omitted_commits(layout, omitted, [CommitExtents(), *listed.values()])
+            if not problem or time.monotonic() > deadline:
+                return problem
+            time.sleep(_MAX_BACKOFF_S)
+
+    def _describe_rolled_back_host(self, survey: Survey | None, required_epoch: int) -> str:
+        """A node that has lost its other replica cannot tell that its restarted host is old."""
+        layout = self.manifest.layout
+        if self._voters is None or survey is None or layout.is_forced or not layout.mirror_hosts:
+            return ""
+        listed_names = {host.name for host in self._hosts}
+        restarted_names = {name for name, vote in survey.votes.items() if not vote.is_trusted}
+        if not listed_names & restarted_names:
+            return ""
+        others = list(self._voters.read_commit_extents(set(survey.votes), required_epoch).values())
         listed = self._voters.read_commit_extents(listed_names, required_epoch)
-        return describe_omitted_commits(layout, omitted, [CommitExtents(), *listed.values()])
+        names = sorted(restarted_names & listed.keys())
+        problems = (describe_rolled_back_host(layout, name, others, listed) for name in names)
+        return next(filter(None, problems), "")
 
     def _plan_next_epoch(self, survey: Survey | None, has_failed: bool) -> Layout:
         layout, deployment = self.manifest.layout, self._deployment
@@ -275,7 +319,9 @@ class _Attempt:
 
         inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
         next_layout = plan_layout(inventories)  # a refusal at this point leaves the nodes running
-        if problem := self._describe_omitted_commits(survey, next_layout.required_epoch):
+        required_epoch = next_layout.required_epoch
+        problem = self._describe_omitted_commits(survey, required_epoch)
+        if problem := problem or self._describe_rolled_back_host(survey, required_epoch):
             if not self._force:
                 raise InputError(f"{self._run_directory}: {problem}")
             needs_force = True

@@ -97,6 +97,9 @@ class Forwarder:
         pending = self._pending.get(reason)
         if pending is None:
             pending = self._pending[reason] = RangeList(STATE_NO_ROUTE, -1)
+        queue = bundle_range.owner
+        if isinstance(queue, ClassQueue) and queue.peer >= 0:
+            self._note_lost_route(bundle_range, queue.peer)
         self.refund_range(bundle_range)
         bundle_range.move_to(pending)
 
@@ -248,6 +251,11 @@ class Forwarder:
     def _allocate_index(self) -> int:
         self._queue_count += 1
         return self._queue_count
+
+    def _note_lost_route(self, bundle_range: BundleRange, peer: int) -> None:
+        """Remember whether `peer`, the next hop of the range's last route, was full for it."""
+        is_full = bundle_range.holding.traffic_class in self._states[peer].full_classes
+        bundle_range.full_peer = peer if is_full else -1
 
     def _can_store(self, peer: int, holding: Holding) -> bool:
         """Return whether `peer` would admit a bundle of `holding` when empty."""
