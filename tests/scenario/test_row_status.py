@@ -22,6 +22,9 @@ def load_statuses(directory, title, cells):
         ("status", ["SCHEDULED", "AVAILABLE", "AVAILABLE"]),
         ("status", ["available", "unavailable", "not scheduled"]),
         ("Cancelled?", ["", "x", "YES"]),
+        ("status", ["Scheduled (moved)", "Cancelled - weather", "cancelled (DSS-14 red)"]),
+        ("DSN status", ["SCHEDULED", "CANCELLED", "CANCELLED"]),
+        ("result", ["pass", "fail", "fail"]),
         ("is_active", ["1.0", "0.0", "False"]),
     ],
 )
@@ -39,6 +42,10 @@ def test_rows_that_will_not_happen_are_skipped_and_counted(tmp_path, title, cell
         ("confirmed", ["yes", ""], "1 row of 2 with '' under 'confirmed' is kept"),
         ("notes", ["", "cancelled: wind"], "is ignored, so rows with 'cancelled: wind' count"),
         ("state", ["CA", "NM"], "the column 'state' is ignored"),
+        ("state", ["OK", "CA"], "the column 'state' is ignored"),
+        ("disabled", ["ranging", ""], "the column 'disabled' is ignored"),
+        ("heater status", ["enabled", "disabled"], "the column 'heater status' is ignored"),
+        ("status", ["Open", "Open"], "2 rows of 2 with 'Open' under 'status' are kept"),
         ("scheduled", ["0", "45"], "the column 'scheduled' is ignored"),
     ],
 )
@@ -48,7 +55,7 @@ def test_doubtful_rows_are_kept_with_a_warning(tmp_path, title, cells, message):
     assert message in warning
 
 
-@pytest.mark.parametrize("cell", ["on hold", "3", "?"])
+@pytest.mark.parametrize("cell", ["on hold", "3", "?", "scheduled (now cancelled)"])
 def test_unknown_status_is_refused(tmp_path, cell):
     with pytest.raises(InputError, match=r"plan\.csv:3: status: unknown status"):
         load_statuses(tmp_path, "status", ["scheduled", cell])

@@ -37,6 +37,13 @@ REPORT = (
         ("from,to,AOS (Earth time),LOS (Earth time),rate_bps,delay", AT_STATION),
         (f"Time system: ERT\n{PLAN_TITLES}", AT_STATION),
         (f"Week 9 (ERT)\n{PLAN_TITLES}", AT_STATION),
+        (f"# Times are ERT (not SCET)\n{PLAN_TITLES}", AT_STATION),
+        (f"# Times in ERT; pass 3 was moved\n{PLAN_TITLES}", AT_STATION),
+        (f"# No. 12 schedule, all times ERT, no margin\n{PLAN_TITLES}", AT_STATION),
+        (f"# Start and end are ERT\n{PLAN_TITLES}", AT_STATION),
+        (f"# Times are ERT = SCET + OWLT\n{PLAN_TITLES}", AT_STATION),
+        (f"# Times are ERT, converted from SCET\n{PLAN_TITLES}", AT_STATION),
+        (f"# Downlink times are ERT, uplink times are ETT\n{PLAN_TITLES}", AT_STATION),
         (f'"Time reference: DSS-*",,\n{PLAN_TITLES}', AT_STATION),
         ("from,to,start (ERT),end (ERT),rate_bps,delay", AT_STATION),
         ("from,to,start_ert_s,end_ert_s,rate_bps,delay", AT_STATION),
@@ -68,6 +75,48 @@ def test_column_states_the_reference(tmp_path, title):
 def test_other_text_states_no_reference(tmp_path, remark):
     contacts = load_plan_text(tmp_path, f"{remark}\n{PLAN_TITLES}\n{TRACK}")
     assert (list_intervals(contacts), contacts.warnings) == (UNCHANGED, [])
+
+
+@pytest.mark.parametrize(
+    "remark",
+    [
+        "times aren't ERT",
+        "times are transmit times rather than ERT",
+        "all times UTC; ERT = start + delay",
+        "all times UTC; ERT is 20 min later",
+        "Times are UTC at the transmitter (add OWLT for ERT)",
+        "Original times are ERT",
+        "Earth transmit power 20 kW, all times UTC",
+        "ground receiver: 34 m, times in UTC",
+        "Data must be received on Earth by 06:00 UTC",
+        "SCET of orbit insertion: 01:00 UTC",
+        "Emergency Response Team (ERT) on call",
+        "ERT-relay times, UTC",
+    ],
+)
+def test_remark_with_a_term_does_not_shift_the_plan(tmp_path, remark):
+    contacts = load_plan_text(tmp_path, f"# {remark}\n{PLAN_TITLES}\n{TRACK}")
+    assert list_intervals(contacts) == UNCHANGED
+
+
+@pytest.mark.parametrize(
+    ("title", "cells", "expected"),
+    [
+        ("site", ("ERT", "ERT"), UNCHANGED),
+        ("time ref", ("SCET", "ETT"), UNCHANGED),
+        ("time ref", ("ERT", "ETT"), AT_STATION),
+        ("time ref", ("ERT", "UTC"), AT_STATION),
+    ],
+)
+def test_column_of_terms_counts_by_its_title_and_directions(tmp_path, title, cells, expected):
+    rows = "".join(f"{row},{cell}\n" for row, cell in zip(TRACK.split(), cells, strict=True))
+    assert list_intervals(load_plan_text(tmp_path, f"{PLAN_TITLES},{title}\n{rows}")) == expected
+
+
+def test_relay_is_not_taken_for_a_station_beside_a_named_one(tmp_path):
+    rows = "probe,carrier,3000,4000,8,2\ncarrier,DSS-25,5000,6000,8,1200"
+    with pytest.raises(InputError, match="not which nodes are on Earth"):
+        load_plan_text(tmp_path, f"times are ERT\n{PLAN_TITLES}\n{rows}")
 
 
 def test_received_times_beside_plain_ones_are_ignored(tmp_path):

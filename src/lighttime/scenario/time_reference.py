@@ -24,6 +24,7 @@ from lighttime.scenario.schema import NodeReference
 NodeMask = NDArray[np.bool_]
 _MAX_IGNORED_DELAY: Final = SECOND
 _EARTH_NODE: Final = re.compile(r"(?i)dss[-_ ]?\d+|dsn|earth")
+_TRANSMIT_TERM: Final = re.compile(r"(?i)^ett$|transmi")
 _MAX_LISTED_NODES: Final = 8
 _ADVICE: Final = (
     f"name the nodes at which the times hold with {describe_option('time_reference')}; "
@@ -47,7 +48,7 @@ def match_reference_nodes(patterns: Sequence[NodeReference], nodes: list[Node]) 
 def _find_earth_nodes(distant: ContactList, may_use_direction: bool) -> NodeMask | None:
     """Return the nodes on Earth, if each of the `distant` contacts evidently has exactly one."""
     is_earth = np.array([bool(_EARTH_NODE.fullmatch(name)) for name in distant.node_names])
-    if may_use_direction and not is_earth[distant.source].any():
+    if may_use_direction and not is_earth.any():
         is_earth[distant.destination] = True  # valid only if all of them are downlinks
     return is_earth if (is_earth[distant.source] != is_earth[distant.destination]).all() else None
 
@@ -84,6 +85,9 @@ def _select_reference(
     distant = contacts.select_rows(contacts.delay > _MAX_IGNORED_DELAY)
     terms = {item.kind: item for item in statements if item.kind in ("earth", "spacecraft")}
     if len(terms) > 1 and len(distant.start):
+        earth_terms = (item.text for item in statements if item.kind == "earth")
+        if all(map(_TRANSMIT_TERM.search, earth_terms)):  # uplinks in ETT and downlinks in SCET
+            return np.ones(len(nodes), np.bool_)
         first, second = terms.values()
         raise InputError(
             f"{contacts.path}:{second.line}: the file states both {first.text!r} and "

@@ -13,8 +13,8 @@ from lighttime.scenario.formats.csv_header import (
     find_meaning,
     get_scale,
 )
-from lighttime.scenario.formats.csv_status import StatusVocabulary, is_status_column
-from lighttime.scenario.formats.reference_statements import find_title_statements, is_reference_cell
+from lighttime.scenario.formats.csv_status import StatusVocabulary, find_status_columns
+from lighttime.scenario.formats.reference_statements import find_column_statements
 
 
 def _describe_titles(meanings: list[str], columns: dict[str, Column]) -> str:
@@ -73,13 +73,15 @@ def assign_other_columns(
     """Return `header` with its unit and status columns, and with the cells of the ignored ones."""
     columns, other_cells = dict(header.columns), {}
     statements = list(header.reference_statements)
-    for position, cells in read_other_cells(path, text, header).items():
+    cells_by_position = read_other_cells(path, text, header)
+    status_positions = find_status_columns(header.titles, cells_by_position, statuses)
+    for position, cells in cells_by_position.items():
         title = header.titles[position]
-        if cells and is_status_column(title, cells, statuses):
+        if position in status_positions:
             columns[f"status{position}"] = Column(position, title, "status", "", None)
             continue
-        if cells and all(map(is_reference_cell, cells)):
-            statements += find_title_statements(header.line, cells)
+        if found := find_column_statements(header.line, title, cells):
+            statements += found
             continue
         try:
             targets = _find_unit_targets(position, title, cells, columns, fields)

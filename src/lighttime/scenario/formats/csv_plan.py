@@ -180,7 +180,7 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     warnings += [
         item for item in table.list_warnings() if item.removesuffix(" is ignored") not in explained
     ]
-    skipped_links = table.skipped_cells.select("source", "destination", "link_type").unique()
+    skipped_links = table.skipped_cells.select("source", "destination", "link_type")
     contacts = ContactList(
         node_names if len(set(node_names)) == len(labels) else labels,
         link_types,

@@ -30,9 +30,10 @@ CONTACT_STATUSES: Final = StatusVocabulary(
     "contact|pass|track|link|activity|reservation|booking|schedule|scheduling|request|support",
     {
         Status.PRESENT: f"{_PLANNED}|booked|reserved|allocated|firm|final|(pre|post)?pass|up"
-        "|inprogress|ongoing|upcoming|completed?|done|executed|flown|success(ful)?|succeeded",
-        Status.ABSENT: f"{_CANCELLED}|(aws)?failed(toschedule)?|missed|lost|down|unavailable"
-        "|(not|un|de)scheduled|bumped|preempted",
+        "|inprogress|ongoing|upcoming|completed?|done|executed|flown|success(ful)?|succeeded"
+        "|prime|published|baselined?|visible|true|yes",
+        Status.ABSENT: f"{_CANCELLED}|(aws)?failed(toschedule)?|fail(ure)?|missed|lost|down"
+        "|unavailable|(not|un|de)scheduled|bumped|preempted|false|no",
         Status.UNCERTAIN: "tentative|provisional|proposed|requested|pending|scheduling|draft"
         "|predicted|partial|degraded",
         Status.OFFERED: "available",
@@ -70,20 +71,45 @@ def classify_cell(title: str, cell: str, vocabulary: StatusVocabulary) -> Status
         return Status.UNCERTAIN if flag and not flag["negative"] else Status.PRESENT
     if flag and word in _TRUE_WORDS + _FALSE_WORDS:
         return Status.ABSENT if (word in _TRUE_WORDS) == bool(flag["negative"]) else Status.PRESENT
-    return _match_word(word, vocabulary) or vocabulary.other_status
+    # A remark may follow the status, as in "cancelled - weather".
+    first_word = _normalize_word(re.split(r" - |[(:]", cell)[0])
+    status = _match_word(word, vocabulary) or _match_word(first_word, vocabulary)
+    if status is Status.PRESENT and find_cancellation([cell]):
+        return vocabulary.other_status
+    return status or vocabulary.other_status
 
 
-def is_status_column(title: str, cells: list[str], vocabulary: StatusVocabulary) -> bool:
-    """Return whether the column with `title` and the distinct `cells` gives each row's status."""
+def _is_status_column(title: str, cells: list[str], vocabulary: StatusVocabulary) -> bool:
     words = list(map(_normalize_word, cells))
-    if flag := _FLAG_TITLE.fullmatch(_normalize_word(title)):  # "scheduled" may also hold minutes
-        return bool(flag["negative"]) or set(words) <= {"", *_TRUE_WORDS, *_FALSE_WORDS}
+    if flag := _FLAG_TITLE.fullmatch(_normalize_word(title)):
+        # "scheduled" may also hold minutes, and "disabled" the names of services.
+        return "cancel" in flag[0] or set(words) <= {"", *_TRUE_WORDS, *_FALSE_WORDS}
     match = re.fullmatch(
         f"(?:{vocabulary.subjects})?(status|state|outcome|result|disposition)",
         _normalize_word(title),
     )
-    # A `state` may also be part of a station's address.
-    return bool(match and (match[1] == "status" or any(_match_word(w, vocabulary) for w in words)))
+    # A `state` may also be part of a station's address, such as "OK".
+    is_known = (len(word) > 2 and _match_word(word, vocabulary) for word in words)
+    return bool(match and (match[1] == "status" or any(is_known)))
+
+
+def find_status_columns(
+    titles: list[str], cells_by_position: dict[int, list[str]], vocabulary: StatusVocabulary
+) -> list[int]:
+    """Return the positions of the columns that give each row's status, from their distinct cells.
+
+    Without a usual title, a column such as "DSN status" counts if it cancels a row.
+    """
+    return [
+        position
+        for position, cells in cells_by_position.items()
+        if cells and _is_status_column(titles[position], cells, vocabulary)
+    ] or [
+        position
+        for position, cells in cells_by_position.items()
+        if re.search(rf"(?i)status|state|^(?:{vocabulary.subjects})$", titles[position])
+        and any(re.match("(?i)cancel", cell) for cell in cells)
+    ]
 
 
 def find_cancellation(cells: list[str]) -> str | None:

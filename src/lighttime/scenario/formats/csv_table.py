@@ -147,6 +147,9 @@ class CsvTable:
         values: dict[Status, list[str]] = {status: [] for status in Status}
         for cell in cells.unique():
             values[classify_cell(title, cell, vocabulary)].append(cell)
+        if cells.n_unique() == 1:  # one value sets no row apart from the others
+            values[Status.UNCERTAIN] += values[Status.UNKNOWN]
+            values[Status.UNKNOWN] = []
         if any(values[Status.PRESENT]):
             values[Status.ABSENT] += values[Status.OFFERED]
         effects = {
