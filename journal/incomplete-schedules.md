@@ -12,11 +12,19 @@ link to Earth, and delivered 0 B of 10 MB. An ION contact with daily ranges of 2
 |---|---|
 | Omitted links follow the plan | Right for a partial log. But a complete log has no row for a link whose only pass was lost, and `generate` and `tune` have written such files. Their outages would vanish, which errs toward "everything arrives". |
 | The same, only if a node is absent from the log | Fails in the same way for a rover with one pass. |
-| Refuse the file without a key | Breaks those written scenarios, and CCSDS directories have no keys. |
-| **Keep the meaning, name the links, and add `actual_coverage`** | Chosen. Written scenarios state `"complete"` where they would otherwise get the warning. |
+| Keep the meaning, name the links in a warning, and add `actual_coverage` | The first version. The default verdict on a partial log was still false. |
+| Refuse every such file without the key | Breaks written scenarios, and CCSDS directories have no keys. Of 3,000 random Mars plans that lost 4% of their passes, 375 had a link without a row. |
+| **Refuse it, unless it is evidently complete** | Chosen. |
 
-A log that stops early has the same effect in time, and gets a warning too. `"listed_links"` does not extend it,
-because the last pass may have been lost.
+A partial log and a complete one can be the same file, so only evidence separates them. The CCSDS layout, which
+`generate` and `tune` write, defines its log as complete. Another file must look like one with lost passes: the
+omitted links are redundant, have few passes, and have no more than twice as many as the listed links lack. In the
+3,000 plans no omitted link had over four passes; the limit is five. With a factor of one instead of two, one plan
+was refused. A partial log that passes all three tests, or that replaces a written scenario's log, gets only the
+warning. So does a log that lacks the links that a plan update adds.
+
+A log that stops early or begins late has the same effect in time. One or two passes per link beyond its rows may
+have been lost; more are refused. Permanent links are left out of that, since their rows span the whole plan.
 
 A plan update that omits links cancels them. Warning of every such update also flagged the ordinary replacement
 of a relay, so only an update that omits a flow's source or destination gets the warning.
@@ -26,7 +34,8 @@ of a relay, so only an update that omits a flow's source or destination gets the
 Skipped rows are removed before any cell is parsed. They may then be incomplete or overlap their replacement,
 and the file equals one without them. The cost is that the default epoch moves if the first pass is cancelled.
 
-An unknown status of a contact is refused, since keeping the row may invent capacity. That of a product is kept
+An unknown status of a contact is refused, since keeping the row may invent capacity, unless all rows have the
+same one: the first version refused a list whose rows were all `Open`. That of a product is kept
 with a warning: `downlinked` is the normal state in a list that is replayed as flown, and extra load errs on the
 safe side. `AVAILABLE` means "not booked" in AWS Ground Station's list and "usable" elsewhere, so the other rows
 decide. The first version took any title such as `dropped` as a flag, which would have skipped the rows of a
@@ -49,3 +58,8 @@ it would be a day late even from 1 January, so it is refused as an instant.
 
 Service numbers in scenarios have 32 bits. Clients keep the limit of 999,999,999: the mailboxes of external nodes
 start above it, and moving them would change stored runs.
+
+Scenario files have the three numbers of RFC 9758 for a node with an allocator. The client API, exports and the
+TCPCL node ID keep one 64-bit node number. HDTN's `Uri::ParseIpnSspString` rejects a third number, also in a
+session's node ID, and ION's `getFqn` reads both forms. Clients got three numbers at first, which broke programs
+that split `ipn:NODE.SERVICE`, and changed the name by which `recv` resumes an output directory.

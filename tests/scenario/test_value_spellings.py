@@ -2,11 +2,13 @@
 
 import pytest
 
+from lighttime.client.conversion import Converter
 from lighttime.plan.constants import PRIORITY_NAMES, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import parse_duration
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.nodes import MAX_SERVICE, NodeResolver
+from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.commands import capture_command
 from tests.support.input_files import PLAN_TITLES, load_plan_text, load_scenario_text
@@ -132,3 +134,11 @@ def test_check_warns_of_empty_flows_unless_the_duration_empties_them(
 ):
     load_scenario_text(tmp_path, FLOW + keys)
     assert message in capture_command(capsys, "check", tmp_path, "--duration", "1min")[1]
+
+
+def test_client_endpoint_with_an_allocator_has_two_numbers(tmp_path):
+    plan = f"{PLAN_TITLES}\nipn:977000.100.0,b,0,600,8000,1"
+    converter = Converter(build_run_config(load_scenario_text(tmp_path, "", plan)))
+    expected = f"ipn:{(977000 << 32) + 100}.7"
+    for text in ("ipn:977000.100.7", "977000.100:7", expected):
+        assert converter.resolve_endpoint(text) == expected

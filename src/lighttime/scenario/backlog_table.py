@@ -12,7 +12,7 @@ from lighttime.plan.csv_text import escape_formula
 from lighttime.plan.model import Endpoint, Flow, Plan
 from lighttime.plan.submissions import SubmissionIndex
 from lighttime.scenario.formats.times import MAX_PLAN_TIME
-from lighttime.scenario.nodes import format_endpoint
+from lighttime.scenario.nodes import format_endpoint_uri
 
 ADDED_COLUMN_COUNT: Final = 3  # the last columns, which the files of version 0.3.0 lack
 
@@ -28,7 +28,7 @@ def tabulate_backlog(plan: Plan, flows: list[Flow]) -> pl.DataFrame:
 
     def format_cell(endpoint: Endpoint) -> str:
         if plan.nodes[endpoint.node].name.isdigit():  # a spreadsheet would read "10:1" as a time
-            return format_endpoint(plan.nodes, endpoint)
+            return format_endpoint_uri(plan.nodes, endpoint)
         return plan.describe_endpoint(endpoint)
 
     names = [

@@ -121,5 +121,14 @@ class NodeResolver:
         return Endpoint(self.find_node(text), DEFAULT_SERVICE)
 
 
-def format_endpoint(nodes: list[Node], endpoint: Endpoint) -> str:
+def format_endpoint_uri(nodes: list[Node], endpoint: Endpoint) -> str:
+    """Return the URI of RFC 9758, which has three numbers if the node has an allocator."""
     return format_ipn_uri(nodes[endpoint.node].number, endpoint.service)
+
+
+def format_endpoint(nodes: list[Node], endpoint: Endpoint) -> str:
+    """Return "ipn:NODE.SERVICE", in which NODE has 64 bits and includes any allocator.
+
+    Client programs split this form, `recv` identifies its mailbox by it, and HDTN parses no other.
+    """
+    return f"ipn:{nodes[endpoint.node].number}.{endpoint.service}"

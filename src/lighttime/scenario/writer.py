@@ -32,7 +32,7 @@ from lighttime.scenario.formats.csv_plan import format_csv
 from lighttime.scenario.formats.times import format_decimal, format_timestamp
 from lighttime.scenario.later_start import restore_start
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.nodes import format_endpoint, format_ipn_uri
+from lighttime.scenario.nodes import format_endpoint_uri, format_ipn_uri
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import PlanRevision
 from lighttime.scenario.usable_time import restore_schedule
@@ -50,8 +50,8 @@ def _build_flow_table(plan: Plan, flow: Flow) -> schema.FlowTable:
     return schema.FlowTable(
         name=flow.name,
         description=f"{flow.name}: {hop}",
-        source=format_endpoint(plan.nodes, flow.source),
-        destination=format_endpoint(plan.nodes, flow.destination),
+        source=format_endpoint_uri(plan.nodes, flow.source),
+        destination=format_endpoint_uri(plan.nodes, flow.destination),
         size=flow.size,
         interval=flow.interval,
         start=flow.start,
@@ -59,7 +59,7 @@ def _build_flow_table(plan: Plan, flow: Flow) -> schema.FlowTable:
         lifetime=None if has_default_lifetime else flow.lifetime,
         deadline=None if flow.deadline in (NEVER, flow.lifetime) else flow.deadline,
         priority=PRIORITY_NAMES[flow.priority],
-        report_to=format_endpoint(plan.nodes, flow.report_to) if has_report_to else None,
+        report_to=format_endpoint_uri(plan.nodes, flow.report_to) if has_report_to else None,
         green_size=flow.green_size,
         retry=flow.retry,
     )
@@ -67,9 +67,9 @@ def _build_flow_table(plan: Plan, flow: Flow) -> schema.FlowTable:
 
 def _build_policy_table(plan: Plan, policy: Policy) -> schema.PolicyTable:
     return schema.PolicyTable(
-        node=format_endpoint(plan.nodes, Endpoint(policy.node, 0)),
-        source=format_endpoint(plan.nodes, policy.source),
-        destination=format_endpoint(plan.nodes, policy.destination),
+        node=format_endpoint_uri(plan.nodes, Endpoint(policy.node, 0)),
+        source=format_endpoint_uri(plan.nodes, policy.source),
+        destination=format_endpoint_uri(plan.nodes, policy.destination),
         link_types=[
             name for bit, name in enumerate(plan.link_types) if policy.link_mask >> bit & 1
         ],
@@ -125,7 +125,7 @@ def _format_submissions(plan: Plan, flows: list[Flow]) -> str:
     writer = csv.writer(text, lineterminator="\n")
     writer.writerow(_SUBMISSION_TITLES)
     for flow in flows:
-        ends = [format_endpoint(plan.nodes, end) for end in (flow.source, flow.destination)]
+        ends = [format_endpoint_uri(plan.nodes, end) for end in (flow.source, flow.destination)]
         rows = np.arange(flow.count_submissions(plan.end))
         for row, deadline in enumerate(flow.get_deadlines(rows).tolist()):
             time, lifetime = format_decimal(flow.get_time(row)), flow.get_lifetime(row)
