@@ -34,7 +34,7 @@ Nothing after the loader knows of it, and written scenarios have no such key.
 `# converted from ERT` must not shift a correct file. The first version counted any line with a term and a word
 such as `times` or `UTC`, unless it had a negation. Of 52 model-labelled comments, it shifted the plan for over 20
 that stated nothing, such as `Earth transmit power 20 kW, all times UTC`, and missed five real statements, such as
-`Times are ERT (not SCET)`. No list of exceptions can be complete, so a line now counts only if it has one of three
+`Times are ERT (not SCET)`. No list of exceptions can be complete, so a line now counts only if it has one of four
 forms, chiefly the plan's times as the subject and the term as the predicate. Any other mention gets a warning.
 Terms match in any case, since `all times utc ert` was once read as transmit times in silence.
 

@@ -469,7 +469,9 @@ class _ScenarioLoader:
         faults, crashes = build_faults(fault_entries, plan, revisions)
         self._check_crash_models(error_model, plan)
         settings = self._read_settings(plan)
-        actual_table = actual and self._build_actual(actual, plan, revisions, start, error_model)
+        actual_table = (
+            self._build_actual(actual, plan, revisions, start, error_model) if actual else None
+        )
         # msgspec cannot encode the surrogates that stand for a path's undecodable bytes.
         directory_name = os.fsencode(self.directory.resolve().name).decode(errors="replace")
         scenario = Scenario(

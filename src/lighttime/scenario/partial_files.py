@@ -53,7 +53,8 @@ def _find_unlisted_links(plan: Plan, contacts: ContactList, candidates: LinkMask
     rows = reindex_contacts(contacts, contacts.node_names, plan.link_types)
     keys = compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
     has_row = np.isin(keys, compute_link_keys(rows.source, rows.destination, rows.link_type))
-    return candidates & ~has_row & (_count_skipped_rows(plan, contacts) == 0)
+    has_row |= _count_skipped_rows(plan, contacts) > 0
+    return candidates & ~has_row
 
 
 def _describe_links(plan: Plan, links: LinkMask) -> str:

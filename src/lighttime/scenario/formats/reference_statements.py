@@ -19,12 +19,12 @@ _NODE_LIST: Final = re.compile(r"(?i)\b(?:time[ _]reference|clock host)\s*[:=,;\
 # The words that may qualify a plan's own times, unlike "light" or "deadline".
 _TIME_QUALIFIER: Final = (
     r"(?:the|these|of|and|aos|los|start|end|stop|contact|pass|track|window|schedule|plan|station"
-    r"|listed|utc)"
+    r"|listed|utc|dsn|note|link|ground|view|period|access)"
 )
 _SUBJECT: Final = (
     rf"(?:(?:^|[^\w\s'])\s*|\b(?=all ))(?:all )?(?:{_TIME_QUALIFIER}[ /]+){{0,5}}"
     r"(?:time[ _]?(?:system|scale|base|basis|frame|zone|ref(?:erence)?)|time[ ]?(?:stamp|tag)s"
-    r"|times?|dates|(?:start|aos)(?: and |/)(?:end|stop|los)|(?<=all )in)\b"
+    r"|times?|dates|(?:start|aos)(?: and |/)(?:end|stop|los)|(?<=all )in|(?:schedule|plan)(?= i[ns] ))\b"
 )
 _CONNECTOR: Final = (
     r"(?:[\s:=,;(\[/|\"-]|\b(?:are|is|all|in|as|the|utc|gmt|given|listed|shown|expressed|stated"
@@ -36,13 +36,14 @@ _TERM_GROUP: Final = rf"(?<![A-Za-z])(?P<term>{REFERENCE_TERM})"
 _CLAUSE_END: Final = (
     r"(?=\s*(?:$|[^\w\s=:-]|- |= ?SCET|(?:times?|utc|at|and|for|in|on|unless|throughout)\b))"
 )
-# Only these forms state the reference: "times are ERT", "downlink times: ERT" and "Week 9 (ERT)".
+# The forms of a statement: "times are ERT", "downlinks: ERT", "ERT times" and "Week 9 (ERT)".
 _STATEMENT_FORMS: Final = tuple(
     re.compile(pattern, re.IGNORECASE)
     for pattern in (
         rf"{_SUBJECT}{_CONNECTOR}{{1,40}}{_TERM_GROUP}{_CLAUSE_END}",
         rf"\bdownlink(?:s| times)\b{_CONNECTOR}{{1,40}}(?=ERT|earth.rece){_TERM_GROUP}",
-        r"\b(?:schedule|plan|week|passes|tracks|contacts)\b[^()]{0,60}"
+        rf"^\W*(?:all )?{_TERM_GROUP} times\W*$",
+        rf"(?:{_SUBJECT}|\b(?:schedule|plan|week|passes|tracks|contacts)\b)[^(),;]{{0,60}}"
         rf"\((?:UTC\W+)?{_TERM_GROUP}(?: times?)?(?:\W+UTC)?\)\W*$",
     )
 )
