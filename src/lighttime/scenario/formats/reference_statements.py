@@ -24,7 +24,8 @@ _TIME_QUALIFIER: Final = (
 _SUBJECT: Final = (
     rf"(?:(?:^|[^\w\s'])\s*|\b(?=all ))(?:all )?(?:{_TIME_QUALIFIER}[ /]+){{0,5}}"
     r"(?:time[ _]?(?:system|scale|base|basis|frame|zone|ref(?:erence)?)|time[ ]?(?:stamp|tag)s"
-    r"|times?|dates|(?:start|aos)(?: and |/)(?:end|stop|los)|(?<=all )in|(?:schedule|plan)(?= i[ns] ))\b"
+    r"|times?|dates|(?:start|aos)(?: and |/)(?:end|stop|los)|(?<=all )in"
+    r"|(?:schedule|plan)(?= i[ns] ))\b"
 )
 _CONNECTOR: Final = (
     r"(?:[\s:=,;(\[/|\"-]|\b(?:are|is|all|in|as|the|utc|gmt|given|listed|shown|expressed|stated"
