@@ -5,9 +5,10 @@ from collections.abc import Callable, Iterable
 from dataclasses import replace
 from typing import Final
 
+from lighttime.analysis.explain.attribution import DEFAULT_REPLAY_SECONDS
 from lighttime.analysis.explain.causes import Finding, list_findings
+from lighttime.analysis.explain.counterfactuals import STORAGE_FAILURES
 from lighttime.analysis.explain.failure import Failure
-from lighttime.analysis.explain.fault_replays import DEFAULT_REPLAY_SECONDS
 from lighttime.analysis.explain.impact import count_undelivered, list_flow_losses
 from lighttime.analysis.explain.remedies import describe_remedies, format_options, tabulate_remedies
 from lighttime.analysis.finished_run import FinishedRun
@@ -48,7 +49,6 @@ _MAX_LINKS_PER_CAUSE: Final = 8
 _MAX_AIRTIME_LINK_COUNT: Final = 9
 _MAX_HEADLINE_FLOW_COUNT: Final = 2
 _MAX_SHORTENED_PASS_COUNT: Final = 1000
-_STORAGE_FAILURES: Final = (Failure.RELAY_OVERFLOW, Failure.SOURCE_FULL)
 
 
 def _rank_links(summary: Summary, compute_time: Callable[[Airtime], float]) -> list[int]:
@@ -58,7 +58,7 @@ def _rank_links(summary: Summary, compute_time: Callable[[Airtime], float]) -> l
 
 def _build_callout(run: FinishedRun, finding: Finding) -> Callout:
     advice = finding.advice
-    callout = Callout(advice.title, "no undelivered bytes", advice.evidence)
+    callout = Callout(advice.title, "observed; no bytes are attributed to it", advice.evidence)
     if not finding.example:
         return replace(callout, level="warning")
     sizes = finding.sizes.most_common()
@@ -213,7 +213,7 @@ def build_run_page(
         return _build_unverified_page(run)
     findings = list_findings(run, _MAX_CAUSE_COUNT, replay_seconds)
     diagnoses = [finding.diagnosis for finding in findings]
-    full_nodes = {item.node for item in diagnoses if item.failure in _STORAGE_FAILURES}
+    full_nodes = {item.node for item in diagnoses if item.failure in STORAGE_FAILURES}
     offered_plan = replace(plan, flows=_list_offered_flows(run)) if summary.is_stopped else plan
     capacity = assess_capacity(offered_plan, run.run_config.actual, run.run_config.settings)
     activity = LinkActivity(run)
