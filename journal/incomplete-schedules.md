@@ -12,19 +12,12 @@ link to Earth, and delivered 0 B of 10 MB. An ION contact with daily ranges of 2
 |---|---|
 | Omitted links follow the plan | Right for a partial log. But a complete log has no row for a link whose only pass was lost, and `generate` and `tune` have written such files. Their outages would vanish, which errs toward "everything arrives". |
 | The same, only if a node is absent from the log | Fails in the same way for a rover with one pass. |
-| Keep the meaning, name the links in a warning, and add `actual_coverage` | The first version. The default verdict on a partial log was still false. |
-| Refuse every such file without the key | Breaks written scenarios, and CCSDS directories have no keys. Of 3,000 random Mars plans that lost 4% of their passes, 375 had a link without a row. |
-| **Refuse it, unless it is evidently complete** | Chosen. |
+| Refuse every such file without a key | Breaks written scenarios, and CCSDS directories have no keys. Of 3,000 random Mars plans that lost 4% of their passes, 375 had a link without a row. |
+| Refuse it, unless it is evidently complete | Built, and removed. A partial log and a complete one can be the same file. Telling them apart took 110 lines, the file names of written scenarios, and three thresholds, one of which had to be doubled for one of those plans. It still refused complete logs that the released manual permits. |
+| **Keep the meaning, name the links, and add `actual_coverage`** | Chosen. Written scenarios state `"complete"` where they would otherwise get the warning. |
 
-A partial log and a complete one can be the same file, so only evidence separates them. The CCSDS layout, which
-`generate` and `tune` write, defines its log as complete. Another file must look like one with lost passes: the
-omitted links are redundant, have few passes, and have no more than twice as many as the listed links lack. In the
-3,000 plans no omitted link had over four passes; the limit is five. With a factor of one instead of two, one plan
-was refused. A partial log that passes all three tests, or that replaces a written scenario's log, gets only the
-warning. So does a log that lacks the links that a plan update adds.
-
-A log that stops early or begins late has the same effect in time. One or two passes per link beyond its rows may
-have been lost; more are refused. Permanent links are left out of that, since their rows span the whole plan.
+A log that stops early or begins late has the same effect in time, and gets a warning too. Permanent links are left out of
+that comparison, since their rows span the whole plan. `"listed_links"` does not extend a log, because the last pass may have been lost.
 
 A plan update that omits links cancels them. Warning of every such update also flagged the ordinary replacement
 of a relay, so only an update that omits a flow's source or destination gets the warning.

@@ -50,7 +50,6 @@ from lighttime.scenario.nodes import (
 )
 from lighttime.scenario.partial_files import (
     apply_coverage,
-    describe_partial_log,
     describe_partial_updates,
 )
 from lighttime.scenario.pass_losses import list_loss_warnings
@@ -115,7 +114,6 @@ class _ScenarioLoader:
 
     def __init__(self, path: Path) -> None:
         self.document, self.directory = _open_document(path)
-        self.is_ccsds_directory = path.is_dir() and not (path / schema.SCENARIO_FILE_NAME).exists()
         self.problems = self.document.problems
         self.warnings: list[str] = []
         table = self.document.convert_struct(self.document.data, schema.ScenarioTable)
@@ -389,33 +387,12 @@ class _ScenarioLoader:
         locations |= dict.fromkeys(lines, table.path)
         return replace(plan, flows=plan.flows + flows), lines
 
-    def _has_ccsds_log(self, error_model: ErrorModel) -> bool:
-        """Return whether `actual_contacts` is that of the CCSDS layout, which is complete.
-
-        The files that `generate` and `tune` write have that layout, or at least an error model.
-        """
-        files, names = self.table.files, schema.CCSDS_FILES
-        return (
-            files.planned_contacts == names.planned_contacts
-            and files.actual_contacts == names.actual_contacts
-            and (self.is_ccsds_directory or files.nodes == names.nodes or error_model.lost > 0)
-        )
-
     def _build_actual(
-        self,
-        actual: ContactList,
-        plan: Plan,
-        revisions: list[PlanRevision],
-        start: int,
-        error_model: ErrorModel,
+        self, actual: ContactList, plan: Plan, revisions: list[PlanRevision], start: int
     ) -> ContactTable:
         coverage = self.table.files.actual_coverage
-        table, warnings = apply_coverage(plan, revisions, actual, coverage)
+        table, warnings = apply_coverage(plan, revisions, actual, coverage, start)
         self.warnings += describe_unplanned_contacts(actual, merge_revisions(plan, revisions))
-        if coverage is None and not actual.problems and not self._has_ccsds_log(error_model):
-            problems = describe_partial_log(plan, revisions, actual, table, start)
-            self.problems += [f"{actual.path}:1: {problem}" for problem in problems]
-            warnings = [] if problems else warnings
         self.warnings += [f"{actual.path}: {warning}" for warning in warnings]
         return table
 
@@ -469,9 +446,7 @@ class _ScenarioLoader:
         faults, crashes = build_faults(fault_entries, plan, revisions)
         self._check_crash_models(error_model, plan)
         settings = self._read_settings(plan)
-        actual_table = (
-            self._build_actual(actual, plan, revisions, start, error_model) if actual else None
-        )
+        actual_table = self._build_actual(actual, plan, revisions, start) if actual else None
         # msgspec cannot encode the surrogates that stand for a path's undecodable bytes.
         directory_name = os.fsencode(self.directory.resolve().name).decode(errors="replace")
         scenario = Scenario(
