@@ -47,6 +47,23 @@ def test_log_that_ends_before_the_plan_causes_a_warning(tmp_path):
     assert "the file ends at 10 min, so nothing moves over 1 later planned contact" in warning
 
 
+@pytest.mark.parametrize(
+    ("hours", "message", "key"),
+    [(range(4), "ends at 3", 'end = "4 h"'), (range(4, 8), "begins at 4 h", 'start = "4 h"')],
+)
+def test_permanent_link_does_not_hide_a_partial_period(tmp_path, hours, message, key):
+    plan, log = (
+        f"{PLAN_TITLES}\nb,c,0,30000,8000,1\n"
+        + "".join(f"a,b,{3600 * hour},{3600 * hour + 600},8000,1\n" for hour in item)
+        for item in (range(8), hours)
+    )
+    (warning,) = load_scenario_text(tmp_path, "", plan, actual_contacts=log).warnings
+    assert message in warning
+    assert "nothing moves over 4" in warning
+    warnings = load_scenario_text(tmp_path, key, plan, actual_contacts=log).warnings
+    assert not [item for item in warnings if "nothing moves" in item]
+
+
 def test_update_that_omits_an_endpoint_names_the_links(tmp_path):
     (tmp_path / "update.csv").write_text(LOG)
     keys = 'plan_updates = [{at = 50, planned_contacts = "update.csv"}]'
