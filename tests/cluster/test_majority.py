@@ -141,17 +141,26 @@ def test_voter_with_a_full_disk_delays_no_majority(cluster, tmp_path, customize_
     cluster.check_bundles()
 
 
-@pytest.mark.parametrize("host_names", ["ac", "abc"])
-def test_restored_host_is_not_the_only_source_of_a_store(cluster, host_names):
+@pytest.mark.parametrize(
+    ("host_names", "has_restarted"), [("ac", True), ("abc", True), ("ac", False)]
+)
+def test_restored_host_is_not_the_only_source_of_a_store(cluster, host_names, has_restarted):
     cluster.start_run("abc")
     backup = cluster.copy_disk("a", "backup")
     with Client(cluster.run_directory) as client:
         for source, destination in 3 * [("rover", "earth"), ("earth", "rover")]:
             client.submit(source, destination, b"late")
-    cluster.daemons["a"].cut_power()
-    cluster.replace_disk("b")
-    cluster.replace_disk("a", backup)
-    assert not is_rejoined(cluster.daemons["a"])
+    if has_restarted:
+        cluster.daemons["a"].cut_power()
+        cluster.replace_disk("b")
+        cluster.replace_disk("a", backup)
+        assert not is_rejoined(cluster.daemons["a"])
+    else:
+        daemon = cluster.daemons["a"]
+        cluster.daemons["b"].cut_power()
+        find_local_hosts(daemon.directory)[0].kill_nodes(0)  # as a failure of the run does
+        wait_until(lambda: "no longer active" in daemon.command.read_output(), "a is inactive")
+        shutil.copytree(backup, daemon.directory, dirs_exist_ok=True)
     assert "host a has an old disk" in cluster.start_resume(host_names).wait_for_exit(2)
 
 
@@ -160,6 +169,9 @@ def test_run_ends_without_a_host_that_has_no_replica(cluster):
     cluster.daemons["v"].cut_power()
     cluster.submit_bundle("late")
     cluster.check_bundles()
+    cluster.start_daemons("v")
+    read_log = cluster.daemons["v"].command.read_output
+    wait_until(lambda: "no longer active" in read_log(), "v has left the ended run")
 
 
 def test_forced_run_fails_every_audit(cluster, tmp_path, capsys):
@@ -255,6 +267,8 @@ def test_epoch_whose_launcher_died_before_any_host_had_it_is_completed(cluster, 
     owner = epoch_change._Attempt if step == "_update_manifest" else provisioning
     with patch.object(owner, step, side_effect=SystemExit), pytest.raises(SystemExit):
         Launcher(cluster.run_directory).resume_run(hosts_file)
+    if step == "_update_manifest":
+        assert "repeat it" in wait_for_status(cluster.run_directory, "failed").failure
     cluster.move_run("acd")
     cluster.check_bundles()
 

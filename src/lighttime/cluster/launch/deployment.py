@@ -13,7 +13,7 @@ from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import Manifest, RunError
 from lighttime.cluster.placement.layout import Layout
 from lighttime.cluster.remote.remote_host import RemoteHost
-from lighttime.emulator.context import PHASE_RUNNING
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_RUNNING
 from lighttime.transport.cluster_key import read_key
 from lighttime.transport.retry_log import RetryLog
 
@@ -44,12 +44,25 @@ def describe_takeover(layout: Layout, statuses: list[HostStatus]) -> str:
     if any(status.is_removed for status in statuses):
         return "the run was collected into another run directory, and the hosts have deleted it"
     if any(
-        max(status.epoch, status.known_epoch) > layout.epoch
+        status.epoch > layout.epoch
         or (status.epoch == layout.epoch and status.epoch_id != layout.epoch_id)
         for status in statuses
     ):
         return describe_outdated_directory(layout)
+    if any(status.known_epoch > layout.epoch for status in statuses):
+        return (
+            "the voters have chosen a later epoch. If a `resume` of this directory was "
+            f"interrupted, repeat it. Otherwise {describe_outdated_directory(layout)}"
+        )
     return ""
+
+
+def have_replica_hosts_ended(layout: Layout, statuses: list[HostStatus]) -> bool:
+    """Return whether a launcher has ended the processes of all replicas, after the nodes closed."""
+    replica_statuses = [statuses[index] for index in layout.list_replica_hosts()]
+    return all(s.epoch == layout.epoch and not s.is_active for s in replica_statuses) and all(
+        node.phase == PHASE_CLOSED for node in merge_node_statuses(layout, statuses)
+    )
 
 
 class Deployment:

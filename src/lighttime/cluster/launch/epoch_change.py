@@ -180,8 +180,7 @@ class _Attempt:
             self._update_manifest(is_stopping=True)
         if self._is_epoch_intact(statuses) and (survey is None or survey.has_majority()):
             return self._update_manifest(layout=layout)
-        has_failed = bool(self.manifest.failure) or any(status.failure for status in statuses)
-        next_layout = self._plan_next_epoch(survey, has_failed)
+        next_layout = self._plan_next_epoch(survey, statuses)
         if self._voters and survey:
             record = EpochRecord(strip_launcher_keys(next_layout))
             if not survey.has_majority():
@@ -287,23 +286,34 @@ class _Attempt:
                 return problem
             time.sleep(_MAX_BACKOFF_S)
 
-    def _describe_rolled_back_host(self, survey: Survey | None, required_epoch: int) -> str:
-        """A node that has lost its other replica cannot tell that its restarted host is old."""
+    def _describe_rolled_back_host(
+        self, survey: Survey | None, statuses: list[HostStatus], required_epoch: int
+    ) -> str:
+        """A node that has lost its other replica cannot tell that its host's disk is old.
+
+        Only running nodes notice a restore of their files; a running daemon does not.
+        """
         layout = self.manifest.layout
         if self._voters is None or survey is None or layout.is_forced or not layout.mirror_hosts:
             return ""
         listed_names = {host.name for host in self._hosts}
-        restarted_names = {name for name, vote in survey.votes.items() if not vote.is_trusted}
-        if not listed_names & restarted_names:
+        unverified_names = {
+            host.name
+            for host, status in zip(self._hosts, statuses, strict=True)
+            if (vote := survey.votes.get(host.name))
+            and not (vote.is_trusted and status.has_supervisor)
+        }
+        if not unverified_names:
             return ""
         others = list(self._voters.read_commit_extents(set(survey.votes), required_epoch).values())
         listed = self._voters.read_commit_extents(listed_names, required_epoch)
-        names = sorted(restarted_names & listed.keys())
+        names = sorted(unverified_names & listed.keys())
         problems = (describe_rolled_back_host(layout, name, others, listed) for name in names)
         return next(filter(None, problems), "")
 
-    def _plan_next_epoch(self, survey: Survey | None, has_failed: bool) -> Layout:
+    def _plan_next_epoch(self, survey: Survey | None, statuses: list[HostStatus]) -> Layout:
         layout, deployment = self.manifest.layout, self._deployment
+        has_failed = bool(self.manifest.failure) or any(status.failure for status in statuses)
         needs_force = has_failed or (survey is not None and not survey.has_majority())
 
         def plan_layout(inventories: list[HostInventory]) -> Layout:
@@ -321,7 +331,7 @@ class _Attempt:
         next_layout = plan_layout(inventories)  # a refusal at this point leaves the nodes running
         required_epoch = next_layout.required_epoch
         problem = self._describe_omitted_commits(survey, required_epoch)
-        if problem := problem or self._describe_rolled_back_host(survey, required_epoch):
+        if problem := problem or self._describe_rolled_back_host(survey, statuses, required_epoch):
             if not self._force:
                 raise InputError(f"{self._run_directory}: {problem}")
             needs_force = True

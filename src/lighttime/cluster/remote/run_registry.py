@@ -12,7 +12,11 @@ from typing import Final
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Learn
 from lighttime.cluster.host import HostStatus
-from lighttime.cluster.launch.deployment import Deployment, describe_takeover
+from lighttime.cluster.launch.deployment import (
+    Deployment,
+    describe_takeover,
+    have_replica_hosts_ended,
+)
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.manifest import RunError
@@ -240,6 +244,10 @@ class RunRegistry:
             statuses = deployment.poll_hosts()
             if describe_takeover(layout, statuses):
                 self._leave_epoch(host, assignment)
+                return True
+            is_idle = layout.has_voters() and assignment.host not in layout.list_replica_hosts()
+            if is_idle and have_replica_hosts_ended(layout, statuses):  # it has missed the end
+                host.kill_nodes(layout.epoch)
                 return True
             deployment.synchronize_pace(statuses, agree_on_start)
         return layout.speed is None or statuses[assignment.host].elapsed_time is not None
