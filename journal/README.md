@@ -18,10 +18,14 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [bundle-cost](bundle-cost.md) | Cost per bundle |
 | [check](check.md) | `check` at 1,000 nodes |
 | [client-api](client-api.md) | Client API |
+| [comparison-ranking](comparison-ranking.md) | Ranking runs: lateness and chance |
 | [compilation](compilation.md) | Compiling the core |
+| [confirmed-sequence](confirmed-sequence.md) | Keeping a store's confirmed sequence number outside the store |
 | [congested-plans](congested-plans.md) | Congested plans at 1,000 nodes |
+| [custody-bound](custody-bound.md) | The custody bound, and a limit that is no margin |
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |
 | [dispatch](dispatch.md) | Dispatch of nodes to cores |
+| [epoch-record](epoch-record.md) | One epoch record, agreed by a majority |
 | [exact-recovery](exact-recovery.md) | Exact recovery |
 | [fault-simulation](fault-simulation.md) | Fault simulation |
 | [feasible-witness](feasible-witness.md) | A witness for wide feasible plans |
@@ -29,10 +33,12 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [fixed-width-records](fixed-width-records.md) | Fixed-width store records |
 | [flight-software-exports](flight-software-exports.md) | Exports to ION and HDTN |
 | [fork-deadlock](fork-deadlock.md) | A deadlock after a scripted crash |
+| [green-delivery](green-delivery.md) | Lost best-effort bytes are not delivered |
 | [handovers](handovers.md) | Partial custody and selective resending |
 | [history-check](history-check.md) | History check |
 | [hop-costs](hop-costs.md) | Hop costs, cost tables and bookings |
 | [idle-quota-links](idle-quota-links.md) | A downlink that idled beside a backlog |
+| [incomplete-schedules](incomplete-schedules.md) | Cancelled rows, partial logs and changing ranges |
 | [independent-decoders](independent-decoders.md) | Wire formats and independent decoders |
 | [input-buffers](input-buffers.md) | Input buffers |
 | [late-binding](late-binding.md) | Late binding |
@@ -41,8 +47,10 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [listed-ranges](listed-ranges.md) | Ranges of listed submissions |
 | [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
 | [ltp-events](ltp-events.md) | LTP returns events |
+| [minimal-remedies](minimal-remedies.md) | Minimal remedies |
 | [mirroring](mirroring.md) | Mirroring |
 | [node-memory](node-memory.md) | Memory and cold wake-ups of 1,000 processes |
+| [page-scope](page-scope.md) | A page shows what happened |
 | [path-schedules](path-schedules.md) | Path bound and schedules |
 | [payload-integrity](payload-integrity.md) | Payload integrity, and troubles of the host |
 | [payload-mover](payload-mover.md) | Payload I/O behind the events |
@@ -52,14 +60,17 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [priority-overtaking](priority-overtaking.md) | Bulk behind a declined expedited bundle |
 | [regeneration-evidence](regeneration-evidence.md) | Evidence that payloads moved |
 | [released-bytes](released-bytes.md) | Released bytes across a kill |
+| [replica-model](replica-model.md) | The model of epochs and replicas |
 | [reports](reports.md) | Reports and failure diagnosis |
 | [reservations](reservations.md) | Reserved paths for sparse forecasts |
+| [resource-estimates](resource-estimates.md) | Estimates of memory and disk |
 | [route-search](route-search.md) | Route search and cache |
 | [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |
 | [scale-out](scale-out.md) | Scaling out |
 | [scenario-loading](scenario-loading.md) | Loading scenarios |
 | [search-pruning](search-pruning.md) | Searches that explored other planets |
 | [segment-batches](segment-batches.md) | Runs of bundles and batches of segments |
+| [shown-causes](shown-causes.md) | A cause is stated only after a bound, the ledger or a replay shows it |
 | [slow-events](slow-events.md) | The slowest routing events |
 | [speed-targets](speed-targets.md) | Speed targets, misses and earlier figures |
 | [status](status.md) | Detecting a stall from one sample |
@@ -71,6 +82,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [supervision](supervision.md) | Supervising node processes |
 | [synchronization](synchronization.md) | Time synchronization |
 | [test-stability](test-stability.md) | Intermittent test failures |
+| [time-reference](time-reference.md) | Where a plan's times hold |
 | [tls](tls.md) | TLS between hosts |
 | [transport](transport.md) | Transport |
 | [trials-across-hosts](trials-across-hosts.md) | Trials across hosts |
