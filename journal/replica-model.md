@@ -83,7 +83,8 @@ These seeds are those of the model at the time. The tests have schedules instead
 
 After the faults, one host may stay down for good. The oracle decides from the disks whether there is a majority and a sufficient replica of each
 node, and `resume` must then deploy an epoch in which every node serves. Its first version accepted service by the old epoch's nodes, which
-would have hidden a refusal. Two stops are by design:
+would have hidden a refusal. Three stops are by design:
 
 - An epoch that is chosen needs a majority of its own voters. If its only host dies before it has served, only `--force` continues.
 - If a deployed epoch never started, and all its replicas' hosts are restored or omitted, nothing shows that, so the run fails.
+- If a node's only replica is on a disk that another replica shows to be old, `resume` refuses, even if that node had not committed since.

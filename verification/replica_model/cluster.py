@@ -85,7 +85,7 @@ class Disk:
 
     def get_commit_extents(self, min_epoch: int) -> CommitExtents:
         """The steps of `inventory.read_commit_extents`."""
-        stored, acknowledged = {}, {}
+        stored, acknowledged, confirmed = {}, {}, {}
         for node in range(len(self.layout.node_names) if self.layout else 0):
             witnessed = self.witnesses.get((node, 0), WitnessedFrame())
             sequences = [self.watermarks.get(node, NO_FRAME).sequence, witnessed.frame.sequence]
@@ -94,11 +94,12 @@ class Disk:
                 if replica.identity_epoch >= max(0, min_epoch):
                     history = replica.history
                     stored[node] = max(history.sequence, stored.get(node, 0))
+                    confirmed[node] = max(history.confirmed_sequence, confirmed.get(node, 0))
                     sequences.append(history.confirmed_sequence)
                     if replicas is self.mirrors and history.confirmed_sequence:
                         sequences.append(history.sequence)
             acknowledged[node] = max(sequences)
-        return CommitExtents(stored, acknowledged)
+        return CommitExtents(stored, acknowledged, confirmed)
 
     def list_operations(self) -> set[Operation]:
         """Return the operations of which this disk has a copy or a witnessed frame."""

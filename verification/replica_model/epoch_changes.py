@@ -142,6 +142,27 @@ class EpochChange:
             yield
         return True
 
+    def _has_rolled_back_host(
+        self, voters: Electorate, survey: Survey, required_epoch: int
+    ) -> bool:
+        layout = self._layout
+        if layout.is_forced or not layout.mirror_hosts:
+            return False
+        others = [
+            voter.disk.get_commit_extents(required_epoch)
+            for voter in voters.list_answering_voters(survey)
+            if isinstance(voter, Machine) and self._cluster.can_reach(self._directory, voter)
+        ]
+        listed = {
+            host.name: machine.disk.get_commit_extents(required_epoch)
+            for host, machine in zip(self._hosts, self._reach_hosts(), strict=True)
+        }
+        return any(
+            epochs.describe_rolled_back_host(layout, name, others, listed)
+            for name, vote in survey.votes.items()
+            if name in listed and not vote.is_trusted
+        )
+
     def _plan_next_epoch(
         self, voters: Electorate, survey: Survey, has_failed: bool
     ) -> Generator[None, None, Layout]:
@@ -163,9 +184,11 @@ class EpochChange:
 
         yield
         next_layout = plan_layout()
-        if (yield from self._has_omitted_commits(voters, survey, next_layout.required_epoch)):
+        arguments = voters, survey, next_layout.required_epoch
+        has_omitted_commits = yield from self._has_omitted_commits(*arguments)
+        if has_omitted_commits or self._has_rolled_back_host(*arguments):
             if not self._is_forced:
-                raise InputError("an omitted host knows of later commits")
+                raise InputError("another host knows of later commits")
             needs_force = True
             next_layout = plan_layout()
         if not (next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames):

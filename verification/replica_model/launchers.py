@@ -118,7 +118,8 @@ class Launcher:
         if any(machine.has_clock for machine in current):
             directory.disk.served_epoch = layout.epoch
             self.oracle.record_vote(directory)
-        if any(machine.disk.is_active and not machine.has_supervisor for machine in current):
+        is_complete = len(current) == len(layout.hosts)
+        if is_complete and any(m.disk.is_active and not m.has_supervisor for m in current):
             yield from self._confirm_for_daemons(layout)
         yield from synchronize_pace(cluster, directory, layout, self.open_voters(layout, []))
         for machine in cluster.poll_hosts(directory, layout):

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from random import Random
 
-from verification.replica_model.cluster import HOST_NAMES, Machine, RunDirectory
+from verification.replica_model.cluster import HOST_NAMES, Machine, Replica, RunDirectory
 from verification.replica_model.oracle import ViolationError
 from verification.replica_model.schedules import SETTLING_STEP_COUNT, Action
 from verification.replica_model.simulation import REQUEST_COUNT, Simulation
@@ -30,6 +30,28 @@ def _has_majority(
     return 2 * vote_count > voter_count
 
 
+def _list_replicas(machine: Machine, min_epoch: int) -> list[tuple[int, Replica]]:
+    items = (*machine.disk.stores.items(), *machine.disk.mirrors.items())
+    return [(node, replica) for node, replica in items if replica.identity_epoch >= min_epoch]
+
+
+def _has_only_copy_on_old_disk(machines: list[Machine], min_epoch: int) -> bool:
+    """One outdated replica shows that a disk is old, which makes its others doubtful."""
+    for machine in machines:
+        own = _list_replicas(machine, min_epoch)
+        others = [
+            item for m in machines if m is not machine for item in _list_replicas(m, min_epoch)
+        ]
+        is_old = any(
+            node == other_node and other.history.confirmed_sequence > replica.history.sequence
+            for node, replica in own
+            for other_node, other in others
+        )
+        if is_old and dict(own).keys() - dict(others).keys():
+            return True
+    return False
+
+
 def _has_sufficient_disks(
     simulation: Simulation, machines: list[Machine], is_deployed: bool
 ) -> bool:
@@ -45,6 +67,8 @@ def _has_sufficient_disks(
         epochs.append(layout.epoch)  # no disk is left to show that it has not served
     if max(epochs) < 0:
         return True
+    if _has_only_copy_on_old_disk(machines, max(epochs)):
+        return False
     for node in range(len(layout.node_names)):
         operations = {item for item in oracle.confirmed if item.node == node}
         replicas = [m.disk.stores[node] for m in machines if node in m.disk.stores]
