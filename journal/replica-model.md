@@ -66,6 +66,10 @@ facts or an acceptance that a restore had removed, or took a diverged replica fo
 docs/verification.md states: a copy that votes beside its original, an emptied voter that receives a known epoch from a directory that has not
 recorded deploying it, and an incomplete replica, which `resume` does not see.
 
+One sequence stays open (seed 508687). A host's disk is copied, and the copy is listed while the original runs. One launcher has the votes of
+a and the original, and a concurrent one those of the copy and the run directory. Both choose an epoch 1, although a answers both. Majorities intersect only
+if a name is one disk. Refusing when two daemons answer under one name would close it while both are reachable; that is not built, and the oracle excuses the fork.
+
 These seeds are those of the model at the time. The tests have schedules instead, because any change of a procedure's requests changes every seed.
 
 ## Options

@@ -81,7 +81,13 @@ def _has_sufficient_disks(
         # A later epoch may have recovered from an older replica, and so diverged.
         newest_epoch = max((replica.history.get_epoch() for replica in replicas), default=0)
         if not any(
-            r.history.get_epoch() == newest_epoch and operations <= r.operations for r in replicas
+            replica.history.get_epoch() == newest_epoch
+            and operations <= replica.operations
+            and all(
+                replica.history.has_frame_of(r.history, r.history.confirmed_sequence)
+                for r in replicas
+            )
+            for replica in replicas
         ):
             return False
         if not any(

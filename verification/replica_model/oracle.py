@@ -190,6 +190,8 @@ class Oracle:
             text = f"fork: {describe_epoch(record.layout)} is a second successor"
             if get_key(record) in self._forgotten:  # its proposer counted a lost acceptance
                 raise LimitReachedError(text)
+            if self._find_machines(self.chain[index].layout) & self._duplicates:
+                raise LimitReachedError(text)  # the two majorities may share only a name
             self._report_outdated_record(index, record.layout, text)
 
     def _find_machines(self, layout: Layout) -> set[Voter]:
