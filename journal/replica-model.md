@@ -66,7 +66,11 @@ facts or an acceptance that a restore had removed, or took a diverged replica fo
 docs/verification.md states: a copy that votes beside its original, an emptied voter that receives a known epoch from a directory that has not
 recorded deploying it, and an incomplete replica, which `resume` does not see.
 
-One sequence stays open (seed 508687). A host's disk is copied, and the copy is listed while the original runs. One launcher has the votes of
+Two sequences stay open. In seed 624118, the sole host a of epoch 1 is restored to epoch 0, and only b has learned that epoch 1 started. A rebuilt
+directory resumes on a, b and c. b answers every request except the survey's, which is lost, so a alone is the majority and the start is missed.
+An attempt should be repeated unless every listed host is in `Survey.reached_targets`; that is not built or tested.
+
+In seed 508687, a host's disk is copied, and the copy is listed while the original runs. One launcher has the votes of
 a and the original, and a concurrent one those of the copy and the run directory. Both choose an epoch 1, although a answers both. Majorities intersect only
 if a name is one disk. Refusing when two daemons answer under one name would close it while both are reachable; that is not built, and the oracle excuses the fork.
 
