@@ -6,10 +6,12 @@ import shutil
 import pytest
 
 from lighttime.analysis.compare import Comparison
+from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.submission_table import read_submissions
 from lighttime.analysis.summary import format_verdict, read_summary
 from lighttime.analysis.trial.recorded import measure_run
+from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.smoke_test import measure_delivered_size
 from lighttime.ledger import schema
 from lighttime.tuner.confirmation import Confirmation
@@ -53,9 +55,22 @@ def test_summary_and_exit_status(run, arrived_size, capsys):
 def test_summary_without_the_green_outcome_is_corrected(run, arrived_size, tmp_path):
     path = shutil.copytree(run.directory, tmp_path / "run") / "summary.json"
     content = json.loads(path.read_text())
-    content["bytes"]["delivered"] += content["bytes"].pop("green_missing")
+    for sizes in (content["bytes"], content["flows"][0]["bytes"]):
+        sizes["delivered"] += sizes.pop("green_missing")
     path.write_text(json.dumps(content))
     assert read_summary(path.parent).bytes.delivered == arrived_size
+    assert FinishedRun(path.parent).summary.flows == run.summary.flows
+
+
+@pytest.mark.parametrize("max_bundle_size", ["1MB", "30kB"])
+def test_progress_of_a_node_omits_missing_bytes(tmp_path, max_bundle_size):
+    flows = [make_flow("a", "b", count=5, size=100_000, green_size=90_000)]
+    contacts = both_ways("a", "b", 0, 900, 1e6, 1, 0.2)
+    run_config = make_run_config(contacts, flows, settings=[f"max_bundle_size={max_bundle_size}"])
+    simulation = Simulation(run_config)
+    simulation.run_until(run_config.plan.end)
+    expected_size = create_run(tmp_path, run_config).summary.bytes.delivered
+    assert simulation.nodes[1].agent.delivery.delivered_size == expected_size < OFFERED_SIZE
 
 
 def test_submission_table(run, arrived_size):

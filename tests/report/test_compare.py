@@ -1,5 +1,6 @@
 from dataclasses import replace
 from itertools import permutations
+from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
@@ -8,6 +9,8 @@ from lighttime.analysis.compare import Comparison
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.comparison_page import build_comparison_page
 from lighttime.analysis.summary import Restart
+from lighttime.analysis.trial.replay import TrialResult
+from lighttime.tuner import run_comparison
 from lighttime.tuner.run_comparison import replay_comparison
 from lighttime.tuner.trials.runner import InlineExecutor
 from tests.support.commands import capture_command
@@ -169,6 +172,33 @@ def test_only_a_difference_that_replays_confirm_is_ranked(tmp_path):
         ("flows.flow0.lifetime", "recovers all 80 kB"),
         ("routing.algorithm", "no effect"),
     ]
+
+
+def test_tie_on_one_seed_is_not_stated_as_equality(tmp_path):
+    settings = {"short": "timers.margin=10s", "long": "timers.margin=10.1s"}
+    runs = [create_lossy_run(tmp_path / name, 0, text) for name, text in settings.items()]
+    ranking = Comparison(runs).format_ranking()
+    assert ranking.startswith("No run is clearly better.") and "One seed cannot" in ranking
+
+
+@pytest.mark.parametrize(("timed_seconds", "expected_pool_count"), [(0.001, 3), (1000, 0)])
+def test_replays_start_only_if_a_timed_one_shows_that_they_can_end(
+    tmp_path, monkeypatch, timed_seconds, expected_pool_count
+):
+    runs = [
+        create_lossy_run(tmp_path / "short", 0, "flows.*.lifetime=30s"),
+        create_lossy_run(tmp_path / "long", 0),
+    ]
+    for run in runs:
+        run.summary.record_count = 2_000_000
+    timing = Mock(return_value=TrialResult(timed_seconds, burst_count=0))
+    open_runner = Mock(wraps=run_comparison.open_runner)
+    monkeypatch.setattr(run_comparison, "run_trial", timing)
+    monkeypatch.setattr(run_comparison, "open_runner", open_runner)
+    comparison = Comparison(runs)
+    assert not replay_comparison(comparison, 60, InlineExecutor())
+    assert (timing.call_count, open_runner.call_count) == (1, expected_pool_count)
+    assert comparison.needs_seeds == (not expected_pool_count)
 
 
 def test_storage_that_causes_lateness_precedes_routing_without_effect(tmp_path):

@@ -8,6 +8,7 @@ import pytest
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.comparison_page import build_comparison_page
+from lighttime.analysis.report.page import Chart
 from lighttime.analysis.report.run_page import build_run_page
 from tests.support.commands import capture_command, run_main
 from tests.support.finished_runs import create_run, get_block
@@ -80,3 +81,18 @@ def test_lost_ledger_of_a_failing_source_does_not_raise_the_delivery_ratio(tmp_p
     assert "100%" not in str(build_run_page(run))
     assert ["delivery ratio", "-", "100%"] in get_block(comparison_page, "Results").rows
     assert len(get_block(comparison_page, "Delivered over time").data) == 1
+
+
+def test_no_curve_counts_deliveries_without_their_source_ledger(tmp_path, passing_run):
+    flows = [make_flow(*hop, count=10, interval=100, name=hop) for hop in ("ab", "bc")]
+    contacts = both_ways("a", "b", 0, 2000) + both_ways("b", "c", 0, 2000)
+    complete_size = create_run(tmp_path, make_run_config(contacts, flows)).summary.bytes.delivered
+    (tmp_path / "ledger" / "00000.parquet").unlink()
+    assert run_main("audit", tmp_path) == 1
+    run = FinishedRun(tmp_path)
+    assert run.summary.bytes.delivered == complete_size / 2
+    blocks = [block for section in build_run_page(run).sections for block in section.blocks]
+    assert not any(isinstance(block, Chart) for block in blocks)
+    page = build_comparison_page(Comparison([run, passing_run]))
+    curves = get_block(page, "Delivered over time").data
+    assert [curve["y"][-1] for curve in curves] == [passing_run.summary.bytes.delivered]

@@ -233,6 +233,8 @@ class Comparison:
             sentences.append(
                 f"A ranking needs {MIN_RANDOM_SAMPLE_COUNT} seeds; a larger --budget replays them."
             )
+        elif self.is_random and not self.needs_seeds:
+            sentences.append("One seed cannot exclude a difference: losses or outages are random.")
         return " ".join([verdict, *sentences])
 
     def list_caveats(self) -> list[str]:

@@ -1,10 +1,14 @@
 """Read access to a run that has ended, and to its summary."""
 
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 
+import polars as pl
+
 from lighttime.analysis.recorded_run import RecordedRun, clip_to_period
 from lighttime.analysis.summary import SUMMARY_FILE_NAME, Summary, read_summary
+from lighttime.ledger import schema
 from lighttime.ledger.reader import Ledger, open_ledger
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
@@ -27,6 +31,18 @@ class FinishedRun(RecordedRun):
             )
         self._set_summary(read_summary(directory))
         super().__init__(directory, round(self.summary.end_time_s * SECOND))
+        attributed_size = sum(flow.bytes.green_missing for flow in self.summary.flows)
+        if self.summary.green_missing_bytes and not attributed_size:
+            with suppress(InputError):  # raised again at the next use of the damaged ledger
+                self._attribute_green_losses()
+
+    def _attribute_green_losses(self) -> None:
+        """Correct the flows of a summary that has only the total of the missing green bytes."""
+        size = pl.col("missing_size").dot(pl.col("count"))
+        sums = self.query_records(schema.DELIVER, lambda scan: scan.group_by("stream").agg(size))
+        for stream, missing_size in sums.iter_rows():
+            if flow := self.flow_summaries.get(stream):
+                flow.bytes.subtract_green_missing(missing_size)
 
     def _set_summary(self, summary: Summary) -> None:
         self.summary = summary

@@ -55,7 +55,7 @@ def describe_capacity(
     elif delivered_size is not None and delivered_size < offered_size:
         warnings.append(
             f"{describe_size(offered_size - delivered_size)} does not arrive in a replay without "
-            "faults, although the bound admits it; `run` and `explain` name the cause"
+            "faults, although the bound admits it; the report of a run shows where it is lost"
         )
     lines = [
         f"Capacity bound: {capacity.describe_bound()}",

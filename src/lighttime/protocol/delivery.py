@@ -35,6 +35,15 @@ _AT_DESTINATION: Final = RangeOwner(STATE_AT_DESTINATION, -1)
 _HANDED_OVER: Final = RangeOwner(STATE_HANDED_OVER, -1)
 
 
+def _measure_gaps(fragments: list[BundleRange]) -> int:
+    """Return the green bytes that each submission of `fragments` lacks."""
+    size = 0
+    for bundle_range in fragments:
+        if bundle_range.gaps:
+            size += measure_ranges(list(bundle_range.gaps))
+    return size
+
+
 class Assembly:
     """The fragments of one submission that are stored at its destination."""
 
@@ -311,8 +320,9 @@ class Delivery:
     def _release_submission(self, stream: int, sequence: int) -> None:
         assembly = self._assemblies.pop((stream, sequence), None)
         if assembly is not None:
-            self._count_delivered(1, assembly.size)
-            for bundle_range in assembly.list_ranges():
+            fragments = assembly.list_ranges()
+            self._count_delivered(1, assembly.size - _measure_gaps(fragments))
+            for bundle_range in fragments:
                 self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
     def _hand_over_submission(self, head: BundleRange, service: int) -> bool:
@@ -363,7 +373,7 @@ class Delivery:
         size = 0
         for part in fragments:
             size += measure_payloads(part.holding.header, part.first, part.count)
-        self._count_delivered(head.count, size)
+        self._count_delivered(head.count, size - head.count * _measure_gaps(fragments))
         for bundle_range in fragments:
             self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
@@ -373,11 +383,8 @@ class Delivery:
         head = fragments[0]
         stream = head.holding.stream
         header = head.holding.header
-        missing_size = 0
-        for bundle_range in fragments:
-            if bundle_range.gaps:
-                missing_size += measure_ranges(list(bundle_range.gaps))
         if header.table is None:
+            missing_size = _measure_gaps(fragments)
             context.ledger.record_delivery(
                 context.now, stream, head.first, head.count, header.total_length, missing_size
             )

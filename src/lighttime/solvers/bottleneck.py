@@ -1,5 +1,7 @@
 """The capacity bound and the proved limit of a scenario, as `check` and reports state them."""
 
+import math
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -20,6 +22,8 @@ from lighttime.solvers.path_bound import compute_path_bound
 _ACTUAL_SCOPE: Final = "with the outages and actual contacts"
 _MAX_SCALING_STEP_COUNT: Final = 4
 _MIN_SHARE_RATIO: Final = 0.99
+_MIN_CONFIRMING_RATIO: Final = 0.9
+_MAX_SCALED_ROW_COUNT: Final = 1_000_000
 
 
 @dataclass(frozen=True)
@@ -46,49 +50,72 @@ def _compute_deliverable_share(bound: CapacityBound) -> float:
     return max(1, bound.deliverable_bytes) / max(1, bound.offered_bytes)
 
 
-def _raise_to_scaled_traffic(plan: Plan, settings: Settings, bound: CapacityBound) -> CapacityBound:
-    """Return the path bound `bound` with a `max_load` that also holds for `scale_traffic`.
+def _count_scaled_rows(plan: Plan) -> int:
+    """Return the listed submissions that `scale_traffic` repeats or omits."""
+    listed_flows = (flow for flow in plan.flows if flow.submissions and not flow.is_backlog)
+    return sum(flow.count_submissions(flow.end) for flow in listed_flows)
 
-    The solvers multiply each submission's size. `scale_traffic` shortens the interval of a periodic
-    flow instead, which admits more if single submissions saturate a resource.
+
+def _adapt_to_scaled_traffic(
+    plan: Plan,
+    bound: CapacityBound,
+    settings: Settings,
+    compute_bound: Callable[[Plan, Settings], CapacityBound],
+) -> CapacityBound:
+    """Return `bound` with a `max_load` that holds for `scale_traffic`.
+
+    The solvers multiply each submission's size. `scale_traffic` changes their number instead, and
+    keeps a backlog. That admits more if single submissions or a backlog saturate a resource.
+    Below 1, a multiple that the scaled traffic does not confirm becomes 0, which is not stated.
     """
-    if not 1 <= bound.max_load < MAX_LOAD or all(flow.submissions for flow in plan.flows):
+    if not 0 < bound.max_load < MAX_LOAD:
         return bound
 
     def bound_scaled_traffic(load: float) -> CapacityBound:
-        scaled = compute_path_bound(scale_traffic(plan, load), settings)
+        scaled = compute_bound(scale_traffic(plan, load), settings)
         return structs.replace(scaled, max_load=load * scaled.max_load)
 
     with suppress(InputError):  # `--load` refuses a multiple past the limits on traffic too
-        fitting_load = bound.max_load * LOAD_PRECISION
-        scaled = bound_scaled_traffic(fitting_load)
+        min_load, row_count = bound.max_load * LOAD_PRECISION, _count_scaled_rows(plan)
+        scaled = bound_scaled_traffic(min_load)
+        is_saturated = scaled.max_load <= min_load * LOAD_PRECISION
+        # A much lower limit depends on which submissions this load happens to keep or repeat.
+        is_confirmed = is_saturated and scaled.max_load >= _MIN_CONFIRMING_RATIO * bound.max_load
+        if bound.max_load < 1:
+            return bound if is_confirmed else structs.replace(bound, max_load=0.0)
         # `max_load` omits traffic without a route, such as added submissions between contacts.
         share_ratio = _compute_deliverable_share(scaled) / _compute_deliverable_share(bound)
-        if scaled.max_load <= fitting_load * LOAD_PRECISION or share_ratio < _MIN_SHARE_RATIO:
+        is_lossy = is_saturated or share_ratio < _MIN_SHARE_RATIO
+        if is_confirmed or (is_lossy and not row_count):
             return bound
         load = float(MAX_LOAD)
-        for _ in range(_MAX_SCALING_STEP_COUNT):
+        if row_count:  # only a whole multiple repeats every row
+            min_load = math.ceil(bound.max_load)
+            load = min(load, max(2 * min_load, _MAX_SCALED_ROW_COUNT // row_count))
+        for step in range(_MAX_SCALING_STEP_COUNT):
             scaled = bound_scaled_traffic(load)
-            if scaled.max_load >= MAX_LOAD:
-                return structs.replace(bound, max_load=float(MAX_LOAD), bottlenecks=[])
-            has_converged = scaled.max_load * LOAD_PRECISION >= load
-            load = max(scaled.max_load, fitting_load)
-            if has_converged:
+            if not step and scaled.max_load >= load:
+                return structs.replace(bound, max_load=load, bottlenecks=[])
+            previous_load, load = load, max(scaled.max_load, min_load)
+            if load * LOAD_PRECISION >= previous_load:
                 break
         return structs.replace(bound, max_load=load, bottlenecks=scaled.bottlenecks)
     return bound
 
 
-def _compute_bound(plan: Plan, settings: Settings) -> CapacityBound:
-    """Return the lower of the path bound and the custody bound."""
-    bound, custody = compute_path_bound(plan, settings), compute_custody_bound(plan, settings)
+def _select_bound(
+    plan: Plan, settings: Settings, bound: CapacityBound, custody: CapacityBound
+) -> CapacityBound:
+    """Return the lower of the path bound `bound` and the `custody` bound."""
     deliverable_bytes = min(bound.deliverable_bytes, custody.deliverable_bytes)
-    if bound.max_load < custody.max_load:
-        bound = _raise_to_scaled_traffic(plan, settings, bound)
     # Traffic that cannot be delivered also fills its source, whose store is then not the cause.
     is_overflow_secondary = custody.max_load < 1 and deliverable_bytes < custody.deliverable_bytes
+    if bound.max_load < custody.max_load or is_overflow_secondary:
+        bound = _adapt_to_scaled_traffic(plan, bound, settings, compute_path_bound)
     if custody.max_load < bound.max_load and not is_overflow_secondary:
         bound = custody
+        if _count_scaled_rows(plan):
+            bound = _adapt_to_scaled_traffic(plan, custody, settings, compute_custody_bound)
     return structs.replace(bound, deliverable_bytes=deliverable_bytes)
 
 
@@ -99,13 +126,15 @@ def _count_deliverable_bytes(plan: Plan, settings: Settings) -> int:
 
 def assess_capacity(plan: Plan, actual: ContactTable, settings: Settings) -> CapacityAssessment:
     """Bound the delivery of `plan.flows`, and name the links or stores that limit their load."""
-    if _have_equal_capacity(plan.contacts, actual):
-        bound = _compute_bound(plan, settings)
-        planned_bytes, scope = bound.deliverable_bytes, ""
-    else:
-        with ThreadPoolExecutor(1) as executor:  # NumPy releases the GIL
-            planned = executor.submit(_count_deliverable_bytes, plan, settings)
-            bound = _compute_bound(replace(plan, contacts=actual), settings)
-        planned_bytes, scope = planned.result(), f" ({_ACTUAL_SCOPE})"
-    text = describe_bottleneck(plan, bound) + scope
+    is_as_planned = _have_equal_capacity(plan.contacts, actual)
+    actual_plan = plan if is_as_planned else replace(plan, contacts=actual)
+    with ThreadPoolExecutor(1) as executor:  # NumPy releases the GIL
+        custody = executor.submit(compute_custody_bound, actual_plan, settings)
+        planned = (
+            None if is_as_planned else executor.submit(_count_deliverable_bytes, plan, settings)
+        )
+        bound = compute_path_bound(actual_plan, settings)
+        bound = _select_bound(actual_plan, settings, bound, custody.result())
+    planned_bytes = planned.result() if planned else bound.deliverable_bytes
+    text = describe_bottleneck(plan, bound) + ("" if is_as_planned else f" ({_ACTUAL_SCOPE})")
     return CapacityAssessment(bound.offered_bytes, planned_bytes, bound.deliverable_bytes, text)

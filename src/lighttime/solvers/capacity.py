@@ -257,7 +257,9 @@ def compute_submission_bound(plan: Plan, settings: Settings) -> CapacityBound:
 def describe_bottleneck(plan: Plan, bound: CapacityBound) -> str:
     """Return one line that names the links or stores nearest their limit, and that limit."""
     load = f"{bound.max_load:.3g} times the forecast traffic"
-    if bound.max_load < 1:
+    if not bound.max_load:
+        load = "the forecast traffic, which does not fit"
+    elif bound.max_load < 1:
         load = f"the forecast traffic; at most {bound.max_load:.3g} times that fits"
     elif bound.bottlenecks:
         load += ", an upper bound on what fits"

@@ -184,7 +184,7 @@ class _CustodyNetwork:
 
 
 def compute_custody_bound(plan: Plan, settings: Settings) -> CapacityBound:
-    """Bound the delivery of `plan.flows`, with a `max_load` that holds for `scale_traffic`."""
+    """Bound the delivery of `plan.flows`. Without lists, `max_load` holds for `scale_traffic`."""
     commodities = group_flows_by_destination(plan)
     offered = sum(map(count_offered_bytes, commodities))
     # A retried submission waits outside the store, and a backlog is not scaled.

@@ -1,7 +1,7 @@
 """An upper bound on the deliverable bytes that counts each expiry and each unconfirmed copy."""
 
+import dataclasses
 import math
-from dataclasses import astuple
 from itertools import chain
 from typing import Final
 
@@ -81,17 +81,51 @@ def _split_traffic(vertices: Vertices, flows: list[Flow]) -> tuple[Demands, IntA
     return Demands(*columns), sizes
 
 
+def _separate_arrivals(
+    plan: Plan, graph: TimeExpandedGraph, demands: Demands, sizes: IntArray
+) -> tuple[TimeExpandedGraph, Demands, IntArray]:
+    """Let transmissions to a node without `transit` end at a copy of it, which has no outbound arc.
+
+    All flows share the graph, so a node that both sends and receives could otherwise forward.
+    """
+    vertices, vertex_count = graph.vertices, len(graph.vertices.keys)
+    nodes = vertices.get_nodes(np.arange(vertex_count))
+    endpoints = [index for index, node in enumerate(plan.nodes) if not node.transit]
+    copied = np.flatnonzero(np.isin(nodes, np.intersect1d(endpoints, nodes[demands.deadline])))
+    keys = vertices.keys[copied] + (nodes[-1] + 1) * vertices.tick_count
+    arrivals = np.arange(vertex_count)
+    arrivals[copied] = vertex_count + keys.searchsorted(keys, "right") - 1  # keys can repeat
+    graph = dataclasses.replace(
+        graph,
+        vertices=dataclasses.replace(vertices, keys=np.append(vertices.keys, keys)),
+        head=np.where(graph.window == STORAGE_ARC, graph.head, arrivals[graph.head]),
+    )
+    is_local = nodes[demands.origin] % len(plan.nodes) == nodes[demands.deadline]
+    deadlines = np.where(is_local, demands.deadline, arrivals[demands.deadline])
+    order = deadlines.argsort(kind="stable")
+    columns = demands.flow, demands.first, demands.count, demands.origin, deadlines
+    return graph, Demands(*(column[order] for column in columns)), sizes[order]
+
+
 class _PathProgram:
-    """The linear program of `demands`, at any multiple of their `sizes`."""
+    """The linear program of `demands` on `solved_graph`, at any multiple of their `sizes`.
+
+    `graph` has the same arcs between the plan's nodes, and names the resources.
+    """
 
     def __init__(
-        self, graph: TimeExpandedGraph, signal_times: IntArray, demands: Demands, sizes: IntArray
+        self,
+        graph: TimeExpandedGraph,
+        signal_times: IntArray,
+        solved_graph: TimeExpandedGraph,
+        demands: Demands,
+        sizes: IntArray,
     ) -> None:
-        self._graph, self._signal_times = graph, signal_times
+        self._graph, self._signal_times, self._solved_graph = graph, signal_times, solved_graph
         self._demands, self._sizes = demands, sizes
 
     def _solve_flow(self, load: float, max_row_count: int) -> PathFlow:
-        graph = self._graph
+        graph = self._solved_graph
         solver = PathFlowSolver(
             graph,
             self._signal_times,
@@ -140,8 +174,9 @@ class _PathProgram:
         is_minor = flow_sizes < _MAX_MINOR_SHARE * flow_sizes.max()
         if not self._sizes[is_minor].any():
             return None
-        demands = Demands(*(column[is_minor] for column in astuple(self._demands)))
-        return _PathProgram(self._graph, self._signal_times, demands, self._sizes[is_minor])
+        demands = Demands(*(column[is_minor] for column in dataclasses.astuple(self._demands)))
+        sizes = self._sizes[is_minor]
+        return _PathProgram(self._graph, self._signal_times, self._solved_graph, demands, sizes)
 
 
 def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) -> CapacityBound:
@@ -177,7 +212,7 @@ def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) 
     if len(sizes) > _MAX_DEMAND_COUNT:
         return lower_by_lifetimes(plan, settings, tables, bound)
     signal_times = limit_by_expiry(signal_times, arrivals, first_expiry)
-    program = _PathProgram(graph, signal_times, demands, sizes)
+    program = _PathProgram(graph, signal_times, *_separate_arrivals(plan, graph, demands, sizes))
     bound = program.lower_max_load(program.lower_bytes(bound))
     while minor_program := program.select_minor_flows():
         program = minor_program

@@ -12,16 +12,19 @@ from lighttime.analysis.compare import Comparison
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.trial import ranking
 from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.replay import ReplayLimits
 from lighttime.analysis.trial.selection import MIN_RANDOM_SAMPLE_COUNT
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import MAX_SEED
 from lighttime.tuner.remedies.replay import rebuild_scenario
 from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
 from lighttime.tuner.trials.samples import Sample, SampleModel
-from lighttime.tuner.trials.worker import list_trials
+from lighttime.tuner.trials.worker import Trial, list_trials, run_trial
 
 SEED_COUNT: Final = 12
 _MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
+_MIN_RECORDS_PER_SECOND: Final = 20_000  # replays that end in time at this rate are not timed
+_TIMING_SHARE: Final = 0.1  # of the time for a batch of replays
 
 
 class _Replayer:
@@ -31,17 +34,36 @@ class _Replayer:
         seeds = range(first_seed, first_seed + (SEED_COUNT if comparison.is_random else 1))
         self._samples = [Sample(seed & MAX_SEED, is_recorded=True) for seed in seeds]
         self._min_sample_count = min(len(seeds), MIN_RANDOM_SAMPLE_COUNT)
+        self._burst_count = max(
+            (items[0].burst_count for items in comparison.samples.values()), default=0
+        )
+        self._replay_seconds: float | None = None
         self.error = ""
+
+    def _forecast_seconds(self, model: SampleModel, trial: Trial, max_seconds: float) -> float:
+        """Return the duration of a replay, extrapolated from the first `max_seconds` of one."""
+        if self._replay_seconds is None:
+            start_time = time.monotonic()
+            result = run_trial(model, trial, None, ReplayLimits(max_seconds))
+            remaining_count = max(0, self._burst_count - result.burst_count)
+            self._replay_seconds = time.monotonic() - start_time
+            self._replay_seconds += result.seconds * remaining_count / max(1, result.burst_count)
+        return self._replay_seconds
 
     def replay_run(
         self, run: FinishedRun, changes: Sequence[tuple[Change, ...]], seconds: float
     ) -> list[list[Outcome]]:
         """Return, for each of `changes`, the outcomes of the first seeds; none if too few ended."""
         round_count = -(-self._min_sample_count // len(os.sched_getaffinity(0)))
-        if round_count * run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
+        record_count = round_count * run.summary.record_count
+        if record_count > seconds * _MAX_RECORDS_PER_SECOND:
             return [[] for _ in changes]
         deadline, model = time.monotonic() + seconds, SampleModel(rebuild_scenario(run.run_config))
         batches = [list_trials(run.run_config.settings, self._samples, item) for item in changes]
+        if record_count > seconds * _MIN_RECORDS_PER_SECOND:
+            replay_seconds = self._forecast_seconds(model, batches[0][0], _TIMING_SHARE * seconds)
+            if time.monotonic() + round_count * replay_seconds > deadline:
+                return [[] for _ in changes]
         with open_runner(model, None, Observer(), executor=self._executor) as runner:
             runner.deadline = deadline
             with contextlib.suppress(OutOfTimeError):
@@ -57,8 +79,8 @@ def replay_comparison(
 ) -> str:
     """Add the results of replays within `seconds` to `comparison`. Return an error, or ""."""
     deadline, replayer = time.monotonic() + seconds, _Replayer(comparison, executor)
+    samples: dict[int, list[Outcome]] = {}
     if comparison.needs_seeds:
-        samples: dict[int, list[Outcome]] = {}
         for index in comparison.samples:
             share = (deadline - time.monotonic()) / (len(comparison.samples) - len(samples))
             (samples[index],) = replayer.replay_run(comparison.runs[index], [()], share)
@@ -67,8 +89,11 @@ def replay_comparison(
         count = min(map(len, samples.values()))
         comparison.set_samples({index: items[:count] for index, items in samples.items()})
     if changes := comparison.list_changes():
-        baseline, *results = replayer.replay_run(
-            comparison.replayed_run, [(), *zip(changes)], deadline - time.monotonic()
+        run = comparison.replayed_run
+        baselines = [samples[comparison.runs.index(run)]] if samples else []
+        batches: list[tuple[Change, ...]] = [*zip(changes)] if samples else [(), *zip(changes)]
+        baseline, *results = baselines + replayer.replay_run(
+            run, batches, deadline - time.monotonic()
         )
         for change, outcomes in zip(changes, results, strict=True):
             if count := min(len(baseline), len(outcomes)):

@@ -24,7 +24,7 @@ GRAY: Final = "#d5dce4"
 SERIES_COLORS: Final = (BLUE, TEAL, PURPLE, ORANGE, "#8c6d46", "#d670ad", "#7fb8e6", SLATE)
 _MAX_LABEL_LENGTH: Final = 44
 _MARKERS: Final = ({"size": 7}, {"size": 13, "symbol": "circle-open", "line": {"width": 2}})
-_BAR_HEIGHT: Final = 24
+_BAR_HEIGHT: Final = 30  # Firefox measures labels taller, and hides them in lower bars
 
 
 def list_series_colors(count: int) -> list[str]:
@@ -157,6 +157,7 @@ def build_bar_chart(
         {"ticksuffix": suffix, "fixedrange": True, "rangemode": "tozero"},
         build_row_axis(labels),
         barmode="stack" if is_stacked else "group",
+        bargap=0.15,
         uniformtext={"mode": "hide", "minsize": 11},
     )
     if not is_stacked:

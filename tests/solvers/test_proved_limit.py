@@ -1,0 +1,80 @@
+"""The proved limit against replays at the loads that `--load` creates."""
+
+import re
+from random import Random
+
+import pytest
+
+from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
+from lighttime.scenario.resolve import build_run_config
+from lighttime.solvers.bottleneck import assess_capacity
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.small_networks import make_random_relay_scenario, make_random_scenario
+
+# The first pass carries 120 kB, and the second 12 MB.
+PASSES = both_ways("a", "b", 0, 120, 8000, 1) + both_ways("a", "b", 1000, 2200, 80_000, 1)
+
+
+def assess_scenario(scenario):
+    run_config = build_run_config(scenario, payload_mode="virtual")
+    return assess_capacity(run_config.plan, run_config.actual, run_config.settings)
+
+
+def parse_limit(text):
+    """Return the least multiple of the traffic above which `text` says that data is lost."""
+    match = re.search(r"([\d.e-]+) times (?:the forecast|that fits)", text)
+    return float(match[1]) if match else 1.0
+
+
+def is_delivered(scenario, load):
+    run_config = build_run_config(scenario, payload_mode="virtual", load=load)
+    return measure_replay(run_config, ReplayLimits()).outcome.is_complete
+
+
+def make_list(urgent_size):
+    """Return 10 rows, of which only the second must use the first pass."""
+    rows = [(0, 10_000, 3000), (1, urgent_size, 500)]
+    rows += [(200 + index, 10_000, 3000) for index in range(8)]
+    return make_scenario(PASSES, [make_flow("a", "b", submissions=rows)])
+
+
+def make_backlog(backlog_size):
+    flows = [
+        make_flow("a", "b", submissions=[(0, backlog_size)], is_backlog=True),
+        make_flow("a", "b", submissions=[(10 * index, 10_000) for index in range(100)]),
+    ]
+    return make_scenario(PASSES, flows)
+
+
+@pytest.mark.parametrize(
+    ("scenario", "max_limit"),
+    [
+        pytest.param(make_list(100_000), 2.1, id="row-that-is-not-repeated"),
+        pytest.param(make_list(600_000), 1, id="row-that-is-omitted"),
+        pytest.param(make_backlog(9_000_000), 4.6, id="backlog-that-is-not-scaled"),
+        pytest.param(make_random_relay_scenario(Random(408)), 1, id="thinned-relay-flows"),
+        pytest.param(make_random_scenario(Random(397)), 1, id="thinned-flows"),
+    ],
+)
+def test_no_load_above_the_limit_delivers_everything(scenario, max_limit):
+    limit = parse_limit(assess_scenario(scenario).bottleneck)
+    assert limit <= max_limit
+    assert not any(is_delivered(scenario, factor * limit) for factor in (1.005, 1.1, 1.5))
+
+
+def test_overload_states_the_multiple_if_thinning_confirms_it():
+    scenario = make_scenario(PASSES, [make_flow("a", "b", count=303, size=100_000)])
+    text = assess_scenario(scenario).bottleneck
+    assert text == "a->b (12.1 MB), at the forecast traffic; at most 0.4 times that fits"
+
+
+def test_limit_names_no_path_through_a_node_without_transit():
+    contacts = both_ways("lander", "relay", 0, 100) + both_ways("relay", "rover", 200, 300, 8000)
+    contacts += both_ways("rover", "earth", 400, 500) + both_ways("relay", "earth", 900, 2000)
+    flows = [
+        make_flow("lander", "earth", size=1_000_000, lifetime=800),
+        make_flow("rover", "earth", size=1_250_000),
+        make_flow("earth", "rover"),
+    ]
+    text = assess_scenario(make_scenario(contacts, flows, non_transit=["rover"])).bottleneck
+    assert text.startswith("rover->earth") and "1 MB has no permitted route" in text
