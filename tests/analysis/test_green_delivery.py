@@ -15,6 +15,8 @@ from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.smoke_test import measure_delivered_size
 from lighttime.ledger import schema
 from lighttime.tuner.confirmation import Confirmation
+from lighttime.tuner.sweep.output import build_frame, format_sweep
+from lighttime.tuner.sweep.result import Margin, SweepResult
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run, get_block
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -83,6 +85,13 @@ def test_trial_and_check(run, arrived_size):
     assert (outcome.delivered_bytes, outcome.missed_count) == (arrived_size, 5)
     assert not (outcome.is_complete or outcome.is_on_time)
     assert measure_delivered_size(run.plan, run.run_config.settings) == arrived_size
+
+
+def test_sweep_says_that_best_effort_loss_ends_the_margin(run):
+    outcomes = {((), 1.0): {0: measure_run(run)}}
+    samples = {point: list(by_seed.values()) for point, by_seed in outcomes.items()}
+    result = SweepResult(build_frame(outcomes), [Margin((), None, 1.0)], samples, 0, 1, True)
+    assert "1 replay missed only best-effort bytes" in format_sweep(result)
 
 
 def test_late_partial_submission_is_missed_once(tmp_path):

@@ -79,6 +79,21 @@ def _describe_margin(margin: Margin) -> str:
     )
 
 
+def _describe_margins(result: SweepResult) -> list[str]:
+    lines = list(map(_describe_margin, result.margins))
+    count = sum(
+        0 < outcome.partial_count == outcome.missed_count
+        for outcomes in result.outcomes.values()
+        for outcome in outcomes
+    )
+    if lines and count:
+        lines.append(
+            f"{format_count(count, 'replay')} missed only best-effort bytes, which are never "
+            "repaired. For the margin of reliable delivery, remove green_size from the flows."
+        )
+    return lines
+
+
 def _describe_winners(result: SweepResult) -> Iterator[str]:
     """Rank the variants at each load that they all replayed with every seed."""
     variants = list(dict.fromkeys(variant for variant, _ in result.outcomes))
@@ -115,7 +130,7 @@ def _list_ineffective_keys(result: SweepResult) -> Iterator[str]:
 
 
 def format_sweep(result: SweepResult) -> str:
-    lines = [*_describe_winners(result), *map(_describe_margin, result.margins)]
+    lines = [*_describe_winners(result), *_describe_margins(result)]
     lines += _list_ineffective_keys(result)
     return "\n".join([tabulate_sweep(result).format_text(), *map(escape_controls, lines)])
 
@@ -171,7 +186,7 @@ def build_sweep_page(name: str, result: SweepResult) -> Page:
     ]
     texts: list[tuple[str, list[str], Level]] = [
         ("Ranking", list(_describe_winners(result)), "neutral"),
-        ("Traffic margin", list(map(_describe_margin, result.margins)), "neutral"),
+        ("Traffic margin", _describe_margins(result), "neutral"),
         ("Keys without effect", list(_list_ineffective_keys(result)), "warning"),
     ]
     verdict = f"{on_time_count:,} of {len(outcomes):,} replays delivered everything on time."
