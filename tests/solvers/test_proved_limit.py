@@ -78,3 +78,11 @@ def test_limit_names_no_path_through_a_node_without_transit():
     ]
     text = assess_scenario(make_scenario(contacts, flows, non_transit=["rover"])).bottleneck
     assert text.startswith("rover->earth") and "1 MB has no permitted route" in text
+
+
+@pytest.mark.parametrize(("planned_rate", "planned_size"), [(8000, 100_000), (800_000, 500_000)])
+def test_planned_bound_is_lower_only_if_the_actual_contacts_are_faster(planned_rate, planned_size):
+    planned, actual = (both_ways("a", "b", 0, 100, rate, 0) for rate in (planned_rate, 80_000))
+    scenario = make_scenario(planned, [make_flow("a", "b", size=500_000)], actual=actual)
+    assessment = assess_scenario(scenario)
+    assert (assessment.planned_bytes, assessment.actual_bytes) == (planned_size, 500_000)

@@ -10,6 +10,7 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
+from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
@@ -22,7 +23,7 @@ from lighttime.solvers.path_bound import compute_path_bound
 _ACTUAL_SCOPE: Final = "with the outages and actual contacts"
 _MAX_SCALING_STEP_COUNT: Final = 4
 _MIN_SHARE_RATIO: Final = 0.99
-_MIN_CONFIRMING_RATIO: Final = 0.9
+_MIN_CONFIRMING_RATIO: Final = 0.95
 _MAX_SCALED_ROW_COUNT: Final = 1_000_000
 
 
@@ -44,6 +45,18 @@ class CapacityAssessment:
 def _have_equal_capacity(first: ContactTable, second: ContactTable) -> bool:
     names = ("offsets", "start", "end", "rate", "delay")
     return all(np.array_equal(getattr(first, name), getattr(second, name)) for name in names)
+
+
+def _is_within(actual: ContactTable, plan: Plan) -> bool:
+    """Return whether `actual` has only planned time, with no higher rate and no lower delay."""
+    planned, span = plan.contacts, plan.end // MILLISECOND + 1
+    planned_keys, keys = (
+        table.link * span + table.start // MILLISECOND for table in (planned, actual)
+    )
+    rows = planned_keys.searchsorted(keys, "right") - 1
+    is_within = (actual.link == planned.link[rows]) & (actual.start >= planned.start[rows])
+    is_within &= (actual.end <= planned.end[rows]) & (actual.rate <= planned.rate[rows])
+    return bool((is_within & (actual.delay >= planned.delay[rows])).all())
 
 
 def _compute_deliverable_share(bound: CapacityBound) -> float:
@@ -129,12 +142,18 @@ def assess_capacity(plan: Plan, actual: ContactTable, settings: Settings) -> Cap
     is_as_planned = _have_equal_capacity(plan.contacts, actual)
     actual_plan = plan if is_as_planned else replace(plan, contacts=actual)
     with ThreadPoolExecutor(1) as executor:  # NumPy releases the GIL
-        custody = executor.submit(compute_custody_bound, actual_plan, settings)
-        planned = (
-            None if is_as_planned else executor.submit(_count_deliverable_bytes, plan, settings)
+        custody_future = executor.submit(compute_custody_bound, actual_plan, settings)
+        bound, custody = compute_path_bound(actual_plan, settings), custody_future.result()
+        planned_bytes, planned_future = (
+            min(bound.deliverable_bytes, custody.deliverable_bytes),
+            None,
         )
-        bound = compute_path_bound(actual_plan, settings)
-        bound = _select_bound(actual_plan, settings, bound, custody.result())
-    planned_bytes = planned.result() if planned else bound.deliverable_bytes
+        # If a part of the planned contacts admits all traffic, so does the whole.
+        admits_all = planned_bytes == bound.offered_bytes
+        if not (is_as_planned or (admits_all and _is_within(actual, plan))):
+            planned_future = executor.submit(_count_deliverable_bytes, plan, settings)
+        bound = _select_bound(actual_plan, settings, bound, custody)
+    if planned_future:
+        planned_bytes = planned_future.result()
     text = describe_bottleneck(plan, bound) + ("" if is_as_planned else f" ({_ACTUAL_SCOPE})")
     return CapacityAssessment(bound.offered_bytes, planned_bytes, bound.deliverable_bytes, text)
