@@ -38,3 +38,18 @@ Their baseline is a replay too, because a paced run can differ from its replay.
 
 Listing only missed bytes hid a gain: a longer lifetime that turned 30 expired bundles into late ones
 was described by its costs alone. Undelivered bytes are now stated when they change differently.
+
+## Replays that cannot end
+
+The record count excluded replays only at 500,000 records per second, whereas a 1,000-node plan gives 50,000 and
+Halcyon 120,000. For 2.4 hours of `stress` (0.9 million records) on two cores, `compare` thus took 69 s to print what
+`--budget 0` prints in 6 s.
+
+| Option | Result |
+|---|---|
+| A lower constant rate | The rates differ by a factor of 20 between plans, and again with the machine's load. Not built. |
+| The run's own wall time | It depends on the pace, the payloads and the number of processes. Not built. |
+| Time a tenth of the budget, and extrapolate by plan time | The tail without traffic is two thirds of that plan. Not built. |
+| The same, by the share of the run's bursts (chosen) | 19 s. Replays that end in time even at 20,000 records per second are not timed. |
+
+The replays of the ranking are now also the baseline of the single changes, which saves 12 replays.

@@ -72,3 +72,29 @@ another source. Without it, the planned contacts need no solutions at scaled tra
 - Traffic without a route also fills its source, so the first version dropped the custody bound whenever another bound proved a greater loss.
   One command that expires in the conjunction then hid the limit. It is now dropped only below a load of 1.
 - The smallest header was estimated at 75 B. The encoder gives 99 B, and a test now pins that.
+
+## The limit as a value of `--load`
+
+The five exceptions above were not the only ones. A backlog is not scaled, so a plan with a 9 MB backlog and a list
+had a limit of 1.2 and delivered everything at more than that. So did a list whose one urgent row was not among the repeated ones.
+Only plans with a periodic flow and a limit above 1 had been solved again for scaled traffic.
+
+| Option | Verdict |
+|---|---|
+| State a multiple of the sizes | True, but no command replays it. |
+| Subtract one submission per flow and interval from each cut | A proof for periodic flows only; the sizes of a list's rows differ. Not built. |
+| Never state a multiple below 1 | It is right and useful for most overloads. |
+| Solve the traffic of a load 3% higher, and keep the multiple if the two agree (chosen) | See below. Plans with a list or an overload take one more solution. |
+
+This is evidence at one load, and no proof for all higher ones. @RESULT@
+
+## A path through a node without transit
+
+The linear program has one graph for all flows. A rover without `transit` that sends science and receives commands
+had arcs in both directions, and so forwarded a lander's data. `check` then named `tgo->rover` at 0.194 times the traffic,
+although 21 MB had no route and that link could carry none of it. Arrivals at such a node now end at a copy without outbound arcs. The
+bound on that plan fell from 357 to 353 MB, and the 49 MB that it calls unroutable compare with 51 MB expired.
+
+## The planned contacts
+
+If the actual contacts are a part of the planned ones and admit all traffic, the planned bound is not solved. @CHECK@

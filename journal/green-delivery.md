@@ -17,7 +17,8 @@ chart, the confirming run and the replay of `check`.
 
 `bytes.green_missing` keeps the outcomes' sum equal to `accepted`. It is omitted when 0, so the
 summaries of runs without such loss are unchanged. The totals of an earlier summary are corrected when it
-is read; its flows are corrected by `lighttime audit`.
+is read. Its flows were at first left to `lighttime audit`, and `compare` then listed two flows as different in two
+replays of one scenario. `FinishedRun` now corrects them from the ledger.
 
 ## In a trial
 
@@ -25,4 +26,5 @@ A submission with gaps is missed, so the trial is neither complete nor on time. 
 only its missing bytes. On `examples/relay` with a 60 kB suffix, about 145 of 1,440 submissions have a gap,
 but only 1.9% of the bytes are missing; counted as whole losses, that noise would hide real ones.
 
-The progress figure of a running node still counts whole submissions.
+With any segment loss, such flows thus have no margin: `sweep --find-margin` failed at eight loads from 0.016 to 1, and
+did not say why. It now does. A margin that ignores best-effort loss would contradict `--require-delivery`.
