@@ -1,6 +1,5 @@
 """The replays with which `report`, `explain` and `compare` test their advice."""
 
-import contextlib
 from typing import TYPE_CHECKING, Annotated, Final
 
 import msgspec
@@ -12,8 +11,7 @@ from lighttime.plan.units import parse_duration
 
 if TYPE_CHECKING:
     from lighttime.analysis.finished_run import FinishedRun
-    from lighttime.analysis.trial.outcome import Outcome
-    from lighttime.scenario.changes import Attempt, Change, RemedyReport
+    from lighttime.scenario.changes import Attempt, RemedyReport
 
 BudgetOption = Annotated[
     str,
@@ -22,9 +20,8 @@ BudgetOption = Annotated[
     ),
 ]
 DEFAULT_BUDGET: Final = "2m"
-FAULT_BUDGET_SHARE: Final = 0.25  # for the replays without faults, which test the causes
+FAULT_BUDGET_SHARE: Final = 0.5  # at most, for the replays that find the causes
 _CACHE_NAME: Final = "remedies.json"
-_MIN_MEASURING_SECONDS: Final = 20  # smaller runs get untested advice whatever the budget
 _MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
 
 
@@ -32,28 +29,16 @@ def parse_budget(text: str) -> float:
     return parse_duration(text) / SECOND
 
 
-def replay_changes(
-    run: "FinishedRun", changes: "list[Change]", seconds: float, outcome: "Outcome | None" = None
-) -> "RemedyReport":
-    """`outcome` is that of `run`, if the caller has measured it."""
-    from lighttime.scenario.changes import RemedyReport
-
-    if run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
-        return RemedyReport(None, None, [], changes)
-
+def _replay_changes(run: "FinishedRun", seconds: float) -> "RemedyReport":
     from lighttime.analysis.trial.recorded import measure_run
-    from lighttime.tuner.remedies.replay import try_remedies
+    from lighttime.tuner.remedies.replay import list_candidate_changes, try_remedies
 
+    outcome = measure_run(run)
+    candidates = list_candidate_changes(run.run_config, outcome)
     typer.echo(
         f"Testing changes by replay, for at most {round(seconds, 1):g} s (--budget)...", err=True
     )
-    is_complete = run.summary.has_passed and not run.summary.is_stopped
-    report = try_remedies(
-        run.run_config,
-        changes,
-        seconds,
-        measure_baseline=(lambda: outcome or measure_run(run)) if is_complete else None,
-    )
+    report = try_remedies(run.run_config, candidates, seconds, measure_baseline=lambda: outcome)
     if report.error:
         typer.echo(f"warning: a replay failed with {report.error}", err=True)
     return report
@@ -62,10 +47,15 @@ def replay_changes(
 def _format_advice(run: "FinishedRun", best: "Attempt") -> dict[str, str]:
     """Return the settings or the scenario that `best` replayed, by path in the run directory."""
     from lighttime.analysis.explain.remedies import ADVICE_NAME, ADVICE_SCENARIO_NAME
+    from lighttime.analysis.text_table import escape_controls
     from lighttime.plan.settings_file import format_settings
-    from lighttime.scenario.changed_files import format_changed_scenario
+    from lighttime.scenario.changed_files import (
+        REQUEST_NAME,
+        format_changed_scenario,
+        list_request_lines,
+    )
     from lighttime.scenario.changes import change_settings
-    from lighttime.tuner.remedies.replay import rebuild_scenario
+    from lighttime.scenario.rebuild import rebuild_scenario
 
     settings = change_settings(run.run_config.settings, best.changes)
     subject = "scenario" if best.needs_scenario else "settings"
@@ -74,6 +64,8 @@ def _format_advice(run: "FinishedRun", best: "Attempt") -> dict[str, str]:
         return {ADVICE_NAME: format_settings(settings, header=header)}
     scenario = rebuild_scenario(run.run_config)
     files = format_changed_scenario(scenario, settings, best.changes, header)
+    lines = list_request_lines(scenario, run.run_config.settings, best.changes)
+    files[REQUEST_NAME] = "".join(f"{escape_controls(line)}\n" for line in lines)
     return {f"{ADVICE_SCENARIO_NAME}/{name}": text for name, text in files.items()}
 
 
@@ -98,37 +90,21 @@ def _save_advice(run: "FinishedRun", report: "RemedyReport") -> "RemedyReport":
 def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
     """Replay the candidate changes for `run`, if it has any. Its directory caches the result."""
     from lighttime.analysis.explain.remedies import is_improvable
-    from lighttime.plan.file_system import replace_file
+    from lighttime.analysis.result_cache import ResultCache
     from lighttime.scenario.changes import RemedyReport
-    from lighttime.tuner.trials.digests import compute_context_digest, compute_plugin_digest
 
     if not is_improvable(run):
         return None
-    path = run.directory / _CACHE_NAME
-    key = compute_context_digest(
-        (run.summary.digest, compute_plugin_digest(run.run_config.settings))
-    )
-    with contextlib.suppress(OSError, msgspec.DecodeError):
-        cached_key, cached_seconds, report = msgspec.json.decode(
-            path.read_bytes(), type=tuple[str, float, RemedyReport]
-        )
-        is_usable = report.baseline is not None or not report.attempts
-        if is_usable and cached_key == key and cached_seconds >= seconds:
-            return _save_advice(run, report)
-    if run.summary.record_count > max(seconds, _MIN_MEASURING_SECONDS) * _MAX_RECORDS_PER_SECOND:
-        typer.echo("The run is too large to test changes within --budget.", err=True)
-        return None
+    cache = ResultCache(run, _CACHE_NAME, RemedyReport)
+    if (report := cache.read_result(seconds)) and (report.baseline or not report.attempts):
+        return _save_advice(run, report)
+    if run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
+        return RemedyReport(None, None, [])
 
-    from lighttime.analysis.explain.fault_replays import measure_fault_costs
-    from lighttime.analysis.trial.recorded import measure_run
-    from lighttime.tuner.remedies.replay import list_candidate_changes
+    from lighttime.analysis.explain.attribution import attribute_misses
 
-    outcome = measure_run(run)
-    changes = list_candidate_changes(run.run_config, outcome)
-    spent_seconds = measure_fault_costs(run, FAULT_BUDGET_SHARE * seconds).seconds
-    report = replay_changes(run, changes, max(0, seconds - spent_seconds), outcome)
+    spent_seconds = attribute_misses(run, FAULT_BUDGET_SHARE * seconds).seconds
+    report = _replay_changes(run, max(0, seconds - spent_seconds))
     if not report.error:
-        # The run directory may be read-only.
-        with contextlib.suppress(OSError), replace_file(path, sync=False) as temporary_path:
-            temporary_path.write_bytes(msgspec.json.encode((key, seconds, report)))
+        cache.write_result(seconds, report)
     return _save_advice(run, report)

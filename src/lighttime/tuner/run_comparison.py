@@ -16,7 +16,7 @@ from lighttime.analysis.trial.replay import ReplayLimits
 from lighttime.analysis.trial.selection import MIN_RANDOM_SAMPLE_COUNT
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import MAX_SEED
-from lighttime.tuner.remedies.replay import rebuild_scenario
+from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
 from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import Trial, list_trials, run_trial

@@ -10,13 +10,13 @@ from typing import Final
 
 import msgspec
 
-from lighttime.analysis.trial.replay import TrialResult
-from lighttime.plan.errors import InputError
-from lighttime.tuner.trials.digests import (
+from lighttime.analysis.trial.digests import (
     compute_context_digest,
     compute_digest,
     compute_plugin_digest,
 )
+from lighttime.analysis.trial.replay import TrialResult
+from lighttime.plan.errors import InputError
 from lighttime.tuner.trials.samples import SampleModel
 from lighttime.tuner.trials.worker import Trial
 
@@ -45,6 +45,7 @@ class TrialLog:
                     entry = msgspec.json.decode(line, type=_Entry)
                     if entry.format_version == FORMAT_VERSION and not entry.result.error:
                         self.results[entry.key] = entry.result
+        self.loaded_keys = frozenset(self.results)
 
     def compute_key(self, trial: Trial) -> str:
         return compute_digest((self._context, compute_plugin_digest(trial.settings), trial))
