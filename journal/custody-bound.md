@@ -76,7 +76,7 @@ another source. Without it, the planned contacts need no solutions at scaled tra
 ## The limit as a value of `--load`
 
 The five exceptions above were not the only ones. A backlog is not scaled, so a plan with a 9 MB backlog and a list
-had a limit of 1.2 and delivered everything at more than that. So did a list whose one urgent row was not among the repeated ones.
+delivered everything above its limit. So did a list whose one urgent row was not among the repeated ones.
 Only plans with a periodic flow and a limit above 1 had been solved again for scaled traffic.
 
 | Option | Verdict |
@@ -86,7 +86,8 @@ Only plans with a periodic flow and a limit above 1 had been solved again for sc
 | Never state a multiple below 1 | It is right and useful for most overloads. |
 | Solve the traffic of a load 3% higher, and keep the multiple if the two agree (chosen) | See below. Plans with a list or an overload take one more solution. |
 
-This is evidence at one load, and no proof for all higher ones. @RESULT@
+This is evidence at one load, and no proof for all higher ones. Random plans were replayed at 1.01, 1.15 and 1.6 times their limits.
+Of 147 replays of lists and backlogs, [one](bugs/list-fits-above-limit.md) delivered everything, and none of 90 of periodic flows. Of 26 overloads, 11 got no multiple.
 
 ## A path through a node without transit
 
@@ -97,4 +98,13 @@ bound on that plan fell from 357 to 353 MB, and the 49 MB that it calls unroutab
 
 ## The planned contacts
 
-If the actual contacts are a part of the planned ones and admit all traffic, the planned bound is not solved. @CHECK@
+If the actual contacts are a part of the planned ones and admit all traffic, the planned bound is not solved. Whole commands, interpreted, alternately at
+load averages of 50 to 90; the peaks depend on how the threads overlap:
+
+| Plan | CPU seconds, 0.4.0 | Now | Peak MB, 0.4.0 | Now |
+|---|---|---|---|---|
+| `stress`, 1,000 nodes | 25.7, 25.8, 24.3 | 24.3, 21.4, 22.1 | 1,503, 1,259, 1,284 | 1,338, 1,548, 1,391 |
+| `multihomed`, 1,000 nodes | 54.5 | 27.8 | 1,842 | 1,689 |
+| `products` | 14.2 | 8.3 | 795 | 823 |
+
+With the planned bound, `stress` took 23.5 to 35.0 s and 1,638 to 1,774 MB in six runs, against 24.2 to 31.4 s and 1,493 to 1,767 MB for 0.4.0.

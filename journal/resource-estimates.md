@@ -60,3 +60,15 @@ So `check` also states the peak if every node lags fully. Of the runs on up to 3
 the nodes would make the peak predictable, at some cost in speed.
 
 In-process payloads were first taken as 2.2 times the stores' peaks. That was twice the truth for a 700 MB file, because the excess is a constant per node.
+
+## Weeks of 1,000 nodes
+
+Estimates with virtual payloads, against the peaks in [performance](../docs/performance.md#many-nodes), in GB. Those
+were measured at earlier commits, before the export and the nodes needed less memory.
+
+| | `stress` | `solar-system` | `mars-relay` | `constellation` | `multihomed` |
+|---|---|---|---|---|---|
+| Memory | 14.9, 12 | 14.9, 15 | 17.6, 21 | 22.6, 29 | 14.7, 20 |
+| Disk | 9.4, 9 | 25.6, 24 | 23.9, 23 | 49.6, 41 | 36.0, 29 |
+
+With real payloads, the disk estimate of `stress` rose from 28 to 51 GB. No such run has been measured.

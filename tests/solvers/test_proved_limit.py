@@ -86,3 +86,43 @@ def test_planned_bound_is_lower_only_if_the_actual_contacts_are_faster(planned_r
     scenario = make_scenario(planned, [make_flow("a", "b", size=500_000)], actual=actual)
     assessment = assess_scenario(scenario)
     assert (assessment.planned_bytes, assessment.actual_bytes) == (planned_size, 500_000)
+
+
+def make_random_lists(random):
+    """Return up to three short lists with log-normal sizes, and sometimes a backlog."""
+    contacts = []
+    for *ends, delay in (
+        ("rover", "relay", 0.01),
+        ("relay", "earth", 200),
+        ("lander", "relay", 0.01),
+        ("rover", "earth", 200),
+    ):
+        start = random.uniform(0, 500)
+        while start < 8000:
+            end = start + random.choice([100, 600])
+            contacts += both_ways(*ends, start, end, random.choice([2e4, 2e5]), delay)
+            start = end + random.uniform(300, 3000)
+
+    def draw_row():
+        time, size = random.uniform(0, 5000), int(random.lognormvariate(10.5, 1.3)) + 10
+        return time, size, random.choice([3000, 9000, 9000])
+
+    pairs = [("rover", "earth"), ("lander", "earth"), ("earth", "rover")][: random.randint(1, 3)]
+    flows = [
+        make_flow(*pair, submissions=sorted(draw_row() for _ in range(random.randint(2, 25))))
+        for pair in pairs
+    ]
+    if random.random() < 0.4:
+        rows = [(0, random.choice([300_000, 1_500_000]))]
+        flows.append(make_flow("relay", "earth", submissions=rows, is_backlog=True))
+    storage = {"relay": random.choice([3_000_000, 20_000_000])}
+    return make_scenario(contacts, flows, storage=storage, non_transit=["rover", "lander"])
+
+
+FITS_BY_CHANCE = pytest.mark.xfail(strict=True, reason="journal/bugs/list-fits-above-limit.md")
+
+
+@pytest.mark.parametrize("seed", [1000, 1001, 1002, pytest.param(1055, marks=FITS_BY_CHANCE)])
+def test_list_does_not_fit_just_above_its_limit(seed):
+    scenario = make_random_lists(Random(seed))
+    assert not is_delivered(scenario, 1.01 * parse_limit(assess_scenario(scenario).bottleneck))

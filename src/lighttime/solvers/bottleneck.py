@@ -91,14 +91,13 @@ def _adapt_to_scaled_traffic(
     with suppress(InputError):  # `--load` refuses a multiple past the limits on traffic too
         min_load, row_count = bound.max_load * LOAD_PRECISION, _count_scaled_rows(plan)
         scaled = bound_scaled_traffic(min_load)
-        is_saturated = scaled.max_load <= min_load * LOAD_PRECISION
         # A much lower limit depends on which submissions this load happens to keep or repeat.
-        is_confirmed = is_saturated and scaled.max_load >= _MIN_CONFIRMING_RATIO * bound.max_load
+        is_confirmed = _MIN_CONFIRMING_RATIO * bound.max_load <= scaled.max_load <= min_load
         if bound.max_load < 1:
             return bound if is_confirmed else structs.replace(bound, max_load=0.0)
         # `max_load` omits traffic without a route, such as added submissions between contacts.
         share_ratio = _compute_deliverable_share(scaled) / _compute_deliverable_share(bound)
-        is_lossy = is_saturated or share_ratio < _MIN_SHARE_RATIO
+        is_lossy = scaled.max_load <= min_load * LOAD_PRECISION or share_ratio < _MIN_SHARE_RATIO
         if is_confirmed or (is_lossy and not row_count):
             return bound
         load = float(MAX_LOAD)
