@@ -6,13 +6,17 @@ import shutil
 import pytest
 
 from lighttime.analysis.compare import Comparison
+from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.submission_table import read_submissions
 from lighttime.analysis.summary import format_verdict, read_summary
 from lighttime.analysis.trial.recorded import measure_run
+from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.smoke_test import measure_delivered_size
 from lighttime.ledger import schema
 from lighttime.tuner.confirmation import Confirmation
+from lighttime.tuner.sweep.output import build_frame, format_sweep
+from lighttime.tuner.sweep.result import Margin, SweepResult
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run, get_block
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -53,9 +57,22 @@ def test_summary_and_exit_status(run, arrived_size, capsys):
 def test_summary_without_the_green_outcome_is_corrected(run, arrived_size, tmp_path):
     path = shutil.copytree(run.directory, tmp_path / "run") / "summary.json"
     content = json.loads(path.read_text())
-    content["bytes"]["delivered"] += content["bytes"].pop("green_missing")
+    for sizes in (content["bytes"], content["flows"][0]["bytes"]):
+        sizes["delivered"] += sizes.pop("green_missing")
     path.write_text(json.dumps(content))
     assert read_summary(path.parent).bytes.delivered == arrived_size
+    assert FinishedRun(path.parent).summary.flows == run.summary.flows
+
+
+@pytest.mark.parametrize("max_bundle_size", ["1MB", "30kB"])
+def test_progress_of_a_node_omits_missing_bytes(tmp_path, max_bundle_size):
+    flows = [make_flow("a", "b", count=5, size=100_000, green_size=90_000)]
+    contacts = both_ways("a", "b", 0, 900, 1e6, 1, 0.2)
+    run_config = make_run_config(contacts, flows, settings=[f"max_bundle_size={max_bundle_size}"])
+    simulation = Simulation(run_config)
+    simulation.run_until(run_config.plan.end)
+    expected_size = create_run(tmp_path, run_config).summary.bytes.delivered
+    assert simulation.nodes[1].agent.delivery.delivered_size == expected_size < OFFERED_SIZE
 
 
 def test_submission_table(run, arrived_size):
@@ -68,6 +85,13 @@ def test_trial_and_check(run, arrived_size):
     assert (outcome.delivered_bytes, outcome.missed_count) == (arrived_size, 5)
     assert not (outcome.is_complete or outcome.is_on_time)
     assert measure_delivered_size(run.plan, run.run_config.settings) == arrived_size
+
+
+def test_sweep_says_that_best_effort_loss_ends_the_margin(run):
+    outcomes = {((), 1.0): {0: measure_run(run)}}
+    samples = {point: list(by_seed.values()) for point, by_seed in outcomes.items()}
+    result = SweepResult(build_frame(outcomes), [Margin((), None, 1.0)], samples, 0, 1, True)
+    assert "1 replay missed only best-effort bytes" in format_sweep(result)
 
 
 def test_late_partial_submission_is_missed_once(tmp_path):
