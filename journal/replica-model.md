@@ -66,6 +66,14 @@ facts or an acceptance that a restore had removed, or took a diverged replica fo
 docs/verification.md states: a copy that votes beside its original, an emptied voter that receives a known epoch from a directory that has not
 recorded deploying it, and an incomplete replica, which `resume` does not see.
 
+Two sequences stay open. In seed 624118, the sole host a of epoch 1 is restored to epoch 0, and only b has learned that epoch 1 started. A rebuilt
+directory resumes on a, b and c. b answers every request except the survey's, which is lost, so a alone is the majority and the start is missed.
+An attempt should be repeated unless every listed host is in `Survey.reached_targets`; that is not built or tested.
+
+In seed 508687, a host's disk is copied, and the copy is listed while the original runs. One launcher has the votes of
+a and the original, and a concurrent one those of the copy and the run directory. Both choose an epoch 1, although a answers both. Majorities intersect only
+if a name is one disk. Refusing when two daemons answer under one name would close it while both are reachable; that is not built, and the oracle excuses the fork.
+
 These seeds are those of the model at the time. The tests have schedules instead, because any change of a procedure's requests changes every seed.
 
 ## Options
@@ -83,7 +91,8 @@ These seeds are those of the model at the time. The tests have schedules instead
 
 After the faults, one host may stay down for good. The oracle decides from the disks whether there is a majority and a sufficient replica of each
 node, and `resume` must then deploy an epoch in which every node serves. Its first version accepted service by the old epoch's nodes, which
-would have hidden a refusal. Two stops are by design:
+would have hidden a refusal. Three stops are by design:
 
 - An epoch that is chosen needs a majority of its own voters. If its only host dies before it has served, only `--force` continues.
 - If a deployed epoch never started, and all its replicas' hosts are restored or omitted, nothing shows that, so the run fails.
+- If a node's only replica is on a disk that another replica shows to be old, `resume` refuses, even if that node had not committed since.
