@@ -12,6 +12,7 @@ from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.manifest import read_manifest
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.hosts_file import read_hosts_file
+from lighttime.emulator.context import PHASE_STARTING
 from lighttime.plan.errors import InputError
 from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
 from tests.support.commands import capture_command
@@ -162,6 +163,29 @@ def test_restored_host_is_not_the_only_source_of_a_store(cluster, host_names, ha
         wait_until(lambda: "no longer active" in daemon.command.read_output(), "a is inactive")
         shutil.copytree(backup, daemon.directory, dirs_exist_ok=True)
     assert "host a has an old disk" in cluster.start_resume(host_names).wait_for_exit(2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/restored-host-catches-up.md"
+)
+def test_restored_host_that_has_caught_up_in_part_is_still_old(cluster):
+    cluster.start_run("abcde")  # the mirror of rover is on b, and that of earth on c
+    backup = cluster.copy_disk("a", "backup")
+    with Client(cluster.run_directory) as client:
+        for source, destination in 3 * [("rover", "earth"), ("earth", "rover")]:
+            client.submit(source, destination, b"late")
+    cluster.daemons["a"].cut_power()
+    cluster.daemons["b"].cut_power()
+    cluster.replace_disk("a", backup)
+    (host,) = find_local_hosts(cluster.daemons["a"].directory)
+    assert is_rejoined(cluster.daemons["a"])
+    wait_until(lambda: host.get_status().nodes[1].phase > PHASE_STARTING, "earth has caught up")
+    launcher = cluster.start_resume("acde")
+    wait_until(
+        lambda: launcher.process.poll() or read_manifest(cluster.run_directory).layout.epoch,
+        "`resume` has decided",
+    )
+    assert "host a has an old disk" in launcher.read_output()
 
 
 def test_run_ends_without_a_host_that_has_no_replica(cluster):
