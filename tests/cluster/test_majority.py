@@ -7,11 +7,13 @@ import pytest
 
 import lighttime
 from lighttime.client import Client
+from lighttime.cluster.errors import RunError
 from lighttime.cluster.launch import epoch_change, provisioning
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.manifest import read_manifest
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.hosts_file import read_hosts_file
+from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.context import PHASE_STARTING
 from lighttime.plan.errors import InputError
 from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
@@ -165,27 +167,79 @@ def test_restored_host_is_not_the_only_source_of_a_store(cluster, host_names, ha
     assert "host a has an old disk" in cluster.start_resume(host_names).wait_for_exit(2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restored-host-catches-up.md"
-)
-def test_restored_host_that_has_caught_up_in_part_is_still_old(cluster):
-    cluster.start_run("abcde")  # the mirror of rover is on b, and that of earth on c
+def restore_host_beside_dead_one(cluster):
+    """The mirror of rover is on b, which is down, and that of earth is on c."""
+    cluster.start_run("abcde")
     backup = cluster.copy_disk("a", "backup")
     with Client(cluster.run_directory) as client:
         for source, destination in 3 * [("rover", "earth"), ("earth", "rover")]:
-            client.submit(source, destination, b"late")
+            client.submit(source, destination, b"late", name="late")
     cluster.daemons["a"].cut_power()
     cluster.daemons["b"].cut_power()
     cluster.replace_disk("a", backup)
+    assert not is_rejoined(cluster.daemons["a"])
+    assert "host b, which has other replicas" in cluster.daemons["a"].command.read_output()
+
+
+def test_restored_host_does_not_catch_up_in_part(cluster):
+    restore_host_beside_dead_one(cluster)
+    assert "host a has an old disk" in cluster.start_resume("acde").wait_for_exit(2)
+    cluster.start_daemons("b")
+    wait_for_status(cluster.run_directory, "running")
+    cluster.daemons["b"].cut_power()
+    cluster.move_run("acde")  # both stores have caught up
+    cluster.testbed.run_command("stop", "run")
+
+
+def test_restored_host_that_has_caught_up_in_part_is_still_old(cluster):
+    restore_host_beside_dead_one(cluster)
+    cluster.launcher.kill()
+    find_local_hosts(cluster.daemons["b"].directory)[0].state.deactivate()  # no mirror server
+    cluster.start_daemons("b")
     (host,) = find_local_hosts(cluster.daemons["a"].directory)
-    assert is_rejoined(cluster.daemons["a"])
     wait_until(lambda: host.get_status().nodes[1].phase > PHASE_STARTING, "earth has caught up")
-    launcher = cluster.start_resume("acde")
-    wait_until(
-        lambda: launcher.process.poll() or read_manifest(cluster.run_directory).layout.epoch,
-        "`resume` has decided",
-    )
-    assert "host a has an old disk" in launcher.read_output()
+    cluster.daemons["b"].cut_power()
+    output = cluster.start_resume("acde").wait_for_exit(2)
+    assert "host a has an old disk" in output and "store of node rover" in output
+
+
+def test_restored_host_fails_the_run_if_a_mirror_is_empty(cluster):
+    restore_host_beside_dead_one(cluster)
+    shutil.rmtree(find_local_hosts(cluster.daemons["b"].directory)[0].state.mirror_directory)
+    cluster.start_daemons("b")
+    assert "host a has an old disk" in wait_for_status(cluster.run_directory, "failed").failure
+    cluster.move_run("abcde", "--force")
+    assert "evidence.forced" in cluster.testbed.run_command("stop", "run", expected_status=1)
+
+
+def test_rebooted_host_continues_without_a_lost_mirror(cluster):
+    cluster.start_run("abcde")
+    for name in "ab":
+        cluster.daemons[name].cut_power()
+    cluster.start_daemons("a")
+    cluster.move_run("acde")
+    cluster.check_bundles()
+
+
+@pytest.mark.parametrize("method_name", ["ask_voter", "get_commit_extents"])
+def test_no_epoch_is_planned_without_the_answer_of_a_listed_host(cluster, method_name):
+    cluster.start_run("abc")
+    cluster.launcher.kill()
+    send_request = getattr(RemoteHost, method_name)
+
+    def lose_request(host, *arguments):
+        if host.entry.name == "b":
+            raise ConnectionResetError("the request is lost")
+        return send_request(host, *arguments)
+
+    manifest = read_manifest(cluster.run_directory)
+    hosts_file = read_hosts_file(cluster.write_hosts_file("ab"))
+    with (
+        patch.object(RemoteHost, method_name, lose_request),
+        pytest.raises(RunError, match="the request is lost"),
+    ):
+        epoch_change.renew_epoch(cluster.run_directory, manifest, hosts_file)
+    assert read_manifest(cluster.run_directory).layout.epoch == 0
 
 
 def test_run_ends_without_a_host_that_has_no_replica(cluster):

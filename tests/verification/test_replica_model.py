@@ -16,11 +16,13 @@ UNMIRRORED = Configuration(2, (0, 1), is_mirrored=False)
 WITH_VOTER = THREE_HOSTS._replace(voter_only_names="c")
 TWO_DETACHED = TWO_HOSTS._replace(is_detached=True)
 THREE_DETACHED = THREE_HOSTS._replace(is_detached=True)
+SPREAD_MIRRORS = Configuration(4, (0, 0), is_mirrored=True, is_directory_local=True)
 
 SPLIT_RUN = "run; partition b second; resume second b; resume run a"
 OLD_VOTER = "run; back_up a; partition b; resume run ac; crash c; restore a; heal"
 OLD_EPOCH = "run; back_up a; resume run a; restore a"
 SECOND_EPOCH = "partition c; resume run ab; restore a +0; partition b run; unpause second"
+LOST_VOTE = "partition b; pause second Read a; heal"  # the request to b has been waiting
 # For each key of `DEFECTS`, a schedule that is safe only because of that rule.
 SCHEDULES = {
     "majority": (TWO_HOSTS, SPLIT_RUN),
@@ -59,7 +61,19 @@ SCHEDULES = {
     "agreed start": (THREE_HOSTS, "run"),
     "required epoch": (TWO_HOSTS, f"{OLD_EPOCH}; resume run ab"),
     "deployed epoch": (TWO_DETACHED, f"{OLD_EPOCH}; resume run b"),
+    "listed vote": (
+        THREE_DETACHED,
+        "run; pause b Read; pause run Learn c; resume run a; back_up a; crash c; unpause run; "
+        f"unpause; restore a; pause second Read b; resume second ab; {LOST_VOTE}; "
+        f"pause second Read b; {LOST_VOTE}; unpause",
+    ),
     "omitted commits": (TWO_DETACHED, "run; back_up a; restore a; resume run a"),
+    "old disk": (SPREAD_MIRRORS, "run; back_up a; crash b +0; restore a +0; resume run acd"),
+    "disk check": (SPREAD_MIRRORS, "run; back_up a; crash b +0; restore a; resume run acd"),
+    "catch-up targets": (
+        SPREAD_MIRRORS,
+        "run; back_up a; restore a +60; crash b; resume run acd",
+    ),
     "current replica": (TWO_HOSTS, f"{OLD_EPOCH}; resume run a"),
     "newest replica": (TWO_HOSTS, "run; back_up a; restore a"),
     "replacement": (

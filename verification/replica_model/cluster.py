@@ -1,7 +1,7 @@
 """The model's machines, disks, run directories and network."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field, replace
 from random import Random
 from typing import NamedTuple, Self
@@ -9,7 +9,8 @@ from typing import NamedTuple, Self
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Vote, VoterState, merge_states
 from lighttime.cluster.host import HostStatus
-from lighttime.cluster.placement.epochs import CommitExtents, HostInventory
+from lighttime.cluster.placement.commit_extents import CommitExtents
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import DirectoryIdentity, HostEntry, Layout
 from lighttime.emulator.mirror.ownership import Owner
 from lighttime.store.history import History
@@ -62,6 +63,7 @@ class Disk:
     mirrors: dict[int, Replica] = field(default_factory=dict)
     owners: dict[int, Owner] = field(default_factory=dict)
     witnesses: dict[tuple[int, int], WitnessedFrame] = field(default_factory=dict)
+    catch_up_targets: dict[int, int] = field(default_factory=dict)
 
     def copy_files(self) -> Self:
         return replace(self, **{k: dict(v) for k, v in vars(self).items() if isinstance(v, dict)})
@@ -83,10 +85,10 @@ class Disk:
             *(stores, mirrors, max(epochs, default=NO_EPOCH)),
         )
 
-    def get_commit_extents(self, min_epoch: int) -> CommitExtents:
+    def get_commit_extents(self, min_epoch: int, nodes: Collection[int] = ()) -> CommitExtents:
         """The steps of `inventory.read_commit_extents`."""
         stored, acknowledged, confirmed = {}, {}, {}
-        for node in range(len(self.layout.node_names) if self.layout else 0):
+        for node in nodes or range(len(self.layout.node_names) if self.layout else 0):
             witnessed = self.witnesses.get((node, 0), WitnessedFrame())
             sequences = [self.watermarks.get(node, NO_FRAME).sequence, witnessed.frame.sequence]
             for replicas in (self.stores, self.mirrors):
@@ -99,7 +101,11 @@ class Disk:
                     if replicas is self.mirrors and history.confirmed_sequence:
                         sequences.append(history.sequence)
             acknowledged[node] = max(sequences)
-        return CommitExtents(stored, acknowledged, confirmed)
+        return CommitExtents(stored, acknowledged, confirmed, dict(self.catch_up_targets))
+
+    def list_replicas(self, min_epoch: int) -> list[tuple[int, Replica]]:
+        items = (*self.stores.items(), *self.mirrors.items())
+        return [(node, replica) for node, replica in items if replica.identity_epoch >= min_epoch]
 
     def list_operations(self) -> set[Operation]:
         """Return the operations of which this disk has a copy or a witnessed frame."""

@@ -5,7 +5,9 @@ from collections.abc import Generator
 from lighttime.cluster.consensus import proposer
 from lighttime.cluster.consensus.proposer import Role
 from lighttime.cluster.launch import deployment
+from lighttime.cluster.placement import commit_extents
 from lighttime.cluster.placement.layout import Layout
+from lighttime.store.errors import StoreError
 from verification.replica_model.cluster import NODE_NAMES, Cluster, Machine, Process, Voter
 from verification.replica_model.nodes import Clients, Node
 from verification.replica_model.oracle import Oracle, describe_epoch
@@ -81,8 +83,31 @@ class Daemon:
             return False
         if not (yield from voters.confirm_epoch(survey)):
             return False
+        if not (yield from self._check_disk(survey.record.has_started)):
+            return False
         if survey.record.has_started:
             machine.disk.served_epoch = layout.epoch
+        return True
+
+    def _check_disk(self, has_started: bool) -> Generator[None, None, bool]:
+        """The steps of `disk_check.check_disk`. Return whether all peers have answered."""
+        machine, layout = self._machine, self._layout
+        shared_nodes = commit_extents.list_shared_nodes(layout, machine.disk.host, has_started)
+        if not shared_nodes:
+            return True
+        min_epoch = layout.epoch if has_started else layout.required_epoch
+        peers = {}
+        for host, nodes in shared_nodes.items():
+            yield
+            if not (peer := self._cluster.find_machine(machine, layout.hosts[host])):
+                return False
+            peers[layout.get_host_name(host)] = peer.disk.get_commit_extents(min_epoch, nodes)
+        yield
+        own = machine.disk.get_commit_extents(min_epoch, set().union(*shared_nodes.values()))
+        machine.disk.catch_up_targets = commit_extents.compute_catch_up_targets(own, peers.values())
+        sources = peers | {machine.get_name(): own}
+        if problem := commit_extents.describe_outdated_store(layout, peers, sources):
+            raise StoreError(problem)
         return True
 
 

@@ -6,7 +6,7 @@ from lighttime.cluster.consensus import proposer, voter
 from lighttime.cluster.consensus.proposer import Role, Survey, count_voters, survey_voters
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Accept, Restore, apply_request, merge_states
-from lighttime.cluster.placement import epochs, witnesses
+from lighttime.cluster.placement import commit_extents, epochs, witnesses
 from lighttime.cluster.placement.epochs import find_required_epoch
 from lighttime.cluster.placement.layout import DirectoryIdentity
 from lighttime.emulator.mirror import ownership
@@ -82,7 +82,11 @@ DEFECTS = {
         "find_required_epoch",
         lambda *items: find_required_epoch(*items[:3]),
     ),
-    "omitted commits": (epochs, "describe_omitted_commits", lambda *_: ""),
+    "listed vote": (Survey, "has_reached_hosts", lambda *_: True),
+    "omitted commits": (commit_extents, "describe_outdated_store", lambda *_: ""),
+    "old disk": (commit_extents, "_has_old_disk", lambda *_: False),
+    "disk check": (commit_extents, "list_shared_nodes", lambda *_: {}),
+    "catch-up targets": (commit_extents, "compute_catch_up_targets", lambda *_: {}),
     "current replica": (ReplicaSelection, "_check_currency", lambda _, h, __: h.sequence > 0),
     "newest replica": (History, "is_newer_than", lambda *_: False),
     "replacement": (history, "check_replacement", lambda *_: None),

@@ -8,7 +8,7 @@ from lighttime.cluster.consensus import proposer
 from lighttime.cluster.consensus.proposer import Survey
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.launch import deployment, epoch_change
-from lighttime.cluster.placement import epochs
+from lighttime.cluster.placement import commit_extents, epochs
 from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.plan.errors import InputError
 from verification.replica_model.cluster import Machine, Process
@@ -58,6 +58,8 @@ class EpochChange:
         statuses = [machine.get_status() for machine in self._reach_hosts()]
         voters = self._launcher.open_voters(layout, self._hosts)
         survey = yield from voters.survey_voters()
+        if not survey.has_reached_hosts(self._hosts):
+            return False
         if not survey.record.has_epoch_of(layout):
             is_own = self._is_owner(survey.record.layout)
             if not (is_own or (directory.is_rebuilt and not directory.has_endpoints)):
@@ -121,7 +123,7 @@ class EpochChange:
             self._has_changed_disk = True
         return True
 
-    def _has_omitted_commits(
+    def _has_outdated_store(
         self, voters: Electorate, survey: Survey, required_epoch: int
     ) -> Generator[None, None, bool]:
         if self._layout.is_forced:
@@ -132,36 +134,24 @@ class EpochChange:
             for voter in voters.list_answering_voters(survey).difference(listed)
             if isinstance(voter, Machine) and self._cluster.can_reach(self._directory, voter)
         }
-        extents = {name: disk.get_commit_extents(required_epoch) for name, disk in omitted.items()}
+
+        def read_sources() -> dict[str, commit_extents.CommitExtents]:
+            return {
+                host.name: machine.disk.get_commit_extents(required_epoch)
+                for host, machine in zip(self._hosts, listed, strict=True)
+            }
+
+        witnesses = read_sources() | {
+            f"omitted {label}": disk.get_commit_extents(required_epoch)
+            for label, disk in omitted.items()
+        }
         for _ in range(COMMIT_TIMEOUT):
-            listed_extents = [machine.disk.get_commit_extents(required_epoch) for machine in listed]
-            if not epochs.describe_omitted_commits(self._layout, extents, listed_extents):
+            if not commit_extents.describe_outdated_store(self._layout, witnesses, read_sources()):
                 if survey.has_majority() and not self._is_forced:
                     self._oracle.check_omission(omitted, listed)
                 return False
             yield
         return True
-
-    def _has_rolled_back_host(
-        self, voters: Electorate, survey: Survey, required_epoch: int
-    ) -> bool:
-        layout = self._layout
-        if layout.is_forced or not layout.mirror_hosts:
-            return False
-        others = [
-            voter.disk.get_commit_extents(required_epoch)
-            for voter in voters.list_answering_voters(survey)
-            if isinstance(voter, Machine) and self._cluster.can_reach(self._directory, voter)
-        ]
-        listed = {
-            host.name: machine.disk.get_commit_extents(required_epoch)
-            for host, machine in zip(self._hosts, self._reach_hosts(), strict=True)
-        }
-        return any(
-            epochs.describe_rolled_back_host(layout, name, others, listed)
-            for name, vote in survey.votes.items()
-            if name in listed and not vote.is_trusted
-        )
 
     def _plan_next_epoch(
         self, voters: Electorate, survey: Survey, has_failed: bool
@@ -184,9 +174,7 @@ class EpochChange:
 
         yield
         next_layout = plan_layout()
-        arguments = voters, survey, next_layout.required_epoch
-        has_omitted_commits = yield from self._has_omitted_commits(*arguments)
-        if has_omitted_commits or self._has_rolled_back_host(*arguments):
+        if (yield from self._has_outdated_store(voters, survey, next_layout.required_epoch)):
             if not self._is_forced:
                 raise InputError("another host knows of later commits")
             needs_force = True

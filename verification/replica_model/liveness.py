@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from random import Random
 
-from verification.replica_model.cluster import HOST_NAMES, Machine, Replica, RunDirectory
+from verification.replica_model.cluster import HOST_NAMES, Machine, RunDirectory
 from verification.replica_model.oracle import ViolationError
 from verification.replica_model.schedules import SETTLING_STEP_COUNT, Action
 from verification.replica_model.simulation import REQUEST_COUNT, Simulation
@@ -30,24 +30,21 @@ def _has_majority(
     return 2 * vote_count > voter_count
 
 
-def _list_replicas(machine: Machine, min_epoch: int) -> list[tuple[int, Replica]]:
-    items = (*machine.disk.stores.items(), *machine.disk.mirrors.items())
-    return [(node, replica) for node, replica in items if replica.identity_epoch >= min_epoch]
-
-
 def _has_only_copy_on_old_disk(machines: list[Machine], min_epoch: int) -> bool:
     """One outdated replica shows that a disk is old, which makes its others doubtful."""
     for machine in machines:
-        own = _list_replicas(machine, min_epoch)
+        own = machine.disk.list_replicas(min_epoch)
         others = [
-            item for m in machines if m is not machine for item in _list_replicas(m, min_epoch)
+            item for m in machines if m is not machine for item in m.disk.list_replicas(min_epoch)
         ]
         is_old = any(
             node == other_node and other.history.confirmed_sequence > replica.history.sequence
             for node, replica in own
             for other_node, other in others
         )
-        if is_old and dict(own).keys() - dict(others).keys():
+        targets = machine.disk.catch_up_targets  # only a disk that was shown to be old has any
+        nodes = {n for n, replica in own if is_old or replica.history.sequence < targets.get(n, 0)}
+        if nodes - dict(others).keys():
             return True
     return False
 

@@ -74,6 +74,7 @@ class Node:
     def _write_replica(self, machine: Machine, replicas: dict[int, Replica], new: Replica) -> None:
         old = replicas.get(self._node, Replica())
         self._oracle.check_replacement(machine, old, new)
+        self._oracle.record_catch_up(machine, old, new)
         replicas[self._node] = replace(new, identity_epoch=old.identity_epoch)
         if old.identity_epoch == self._layout.epoch:
             self._oracle.record_operations(machine, new.operations)

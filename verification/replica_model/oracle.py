@@ -9,6 +9,9 @@ declares the disk lost:
 - for a record, by a `resume` that the disk does not answer. Only the run directory that began the
   epoch may declare a host lost in that way, and any `resume` a run directory.
 
+A restored host also witnesses all operations that it has lost once one of its replicas catches up
+with frames that were confirmed before the restore, unless another disk has been rolled back too.
+
 A fact may be contradicted only if an old copy has replaced a disk that had it, and no witness is
 left among those whom the contradicting hosts know. That is the stated limit. Empty disks, lost run
 directories, crashes and partitions alone excuse nothing.
@@ -66,6 +69,9 @@ class Oracle:
         self._duplicates: set[Voter] = set()  # two disks that vote under one name
         self._declared_lost: dict[Fact, dict[RunDirectory, set[Voter]]] = defaultdict(dict)
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
+        self._restored_voters: dict[Fact, set[Voter]] = defaultdict(set)  # that have lost it
+        self._detectors: dict[Fact, set[Voter]] = defaultdict(set)  # that have caught up in part
+        self._outdated_replicas: dict[Voter, list[Replica]] = {}  # that show the host's restore
 
     def _list_facts(self, voter: Voter) -> set[Fact]:
         facts: set[Fact] = set(voter.disk.list_operations())
@@ -95,7 +101,27 @@ class Oracle:
     def record_disk_fault(self, voter: Voter, *, is_old_copy: bool) -> None:
         """Call this after a fault has changed the disk of `voter`."""
         self._replaced_machines.discard(voter)
+        self._outdated_replicas.pop(voter, None)
         self._remove_facts(voter, self._list_facts(voter), is_old_copy)
+
+    def record_restore(self, machine: Machine) -> None:
+        """`machine` has restarted from an old image. Call this after `record_disk_fault`."""
+        epoch = self.chain[-1].layout.epoch
+        others = [item for m in self._cluster.machines for item in m.disk.list_replicas(epoch)]
+        self._outdated_replicas[machine] = [
+            replica
+            for node, replica in machine.disk.list_replicas(epoch)
+            for other_node, other in others
+            if node == other_node and other.history.confirmed_sequence > replica.history.sequence
+        ]
+
+    def record_catch_up(self, machine: Machine, old: Replica, new: Replica) -> None:
+        is_outdated = old in self._outdated_replicas.get(machine, ())
+        if is_outdated and new.history.confirmed_sequence > old.history.sequence:
+            del self._outdated_replicas[machine]
+            for operation in self.confirmed:
+                if self._restored_voters[operation] == {machine}:
+                    self._detectors[operation].add(machine)
 
     def record_first_installation(self, machine: Machine, directory: RunDirectory) -> None:
         """An empty disk has received its assignment from the launcher of `directory`.
@@ -121,8 +147,10 @@ class Oracle:
         for fact, recipients in self._recipients.items():
             if voter in recipients and fact not in kept_facts:
                 self._witnesses[fact].discard(voter)
+                self._detectors[fact].discard(voter)
                 if is_old_copy:
                     self._rolled_back.add(fact)
+                    self._restored_voters[fact].add(voter)
 
     def record_resume(self, launcher: RunDirectory, layout: Layout, answering: set[Voter]) -> None:
         """A `resume` in `launcher` has found a majority for `layout` among `answering`."""
@@ -216,7 +244,8 @@ class Oracle:
     def _report_contradiction(self, fact: Fact, known: set[Voter], text: str) -> None:
         if fact not in self._rolled_back:
             raise ViolationError(f"{text}, although no old disk lacks it")
-        if witnesses := self._witnesses[fact] & known - self._replaced_machines:
+        detectors = self._detectors[fact] if len(self._restored_voters[fact]) == 1 else set()
+        if witnesses := (self._witnesses[fact] | detectors) & known - self._replaced_machines:
             labels = ", ".join(sorted(witness.label for witness in witnesses))
             raise ViolationError(f"{text}, although it is witnessed by {labels}")
         raise LimitReachedError(text)

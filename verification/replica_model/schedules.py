@@ -41,6 +41,7 @@ PREREQUISITES = {
 EPOCH_ACTION_SETS = [
     ["resume", "partition", "restore"],
     ["resume", "partition", "erase"],
+    ["resume", "crash", "restore"],
     ["resume", "partition", "pause", "unpause"],
     ["resume", "partition", "pause", "unpause", "restore", "erase"],
     ["resume", "partition", "restore", "lose_directory"],
@@ -57,6 +58,8 @@ CONFIGURATIONS = [
     Configuration(3, (0,), is_mirrored=True, voter_only_names="c"),
     Configuration(3, (0,), is_mirrored=False),
     Configuration(3, (0, 1), is_mirrored=False),
+    Configuration(3, (0, 0), is_mirrored=True),
+    Configuration(4, (0, 0), is_mirrored=True),
     Configuration(4, (0, 2), is_mirrored=True),
 ]
 

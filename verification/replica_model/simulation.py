@@ -164,6 +164,7 @@ class Simulation:
         """Restore a disk image, which the host cannot tell from a reboot."""
         if name in self._backups:
             self._replace_disk(self.get_machine(name), self._backups[name])
+            self.oracle.record_restore(self.get_machine(name))
 
     def restore_stores(self, name: str) -> None:
         """Restore only the stores and their watermarks, and kill the nodes before they notice."""

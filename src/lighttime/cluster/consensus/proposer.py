@@ -24,6 +24,7 @@ from lighttime.cluster.consensus.voter import (
     has_promised,
     merge_states,
 )
+from lighttime.cluster.placement.layout import HostEntry
 
 ResultT = TypeVar("ResultT")
 Requests = dict[str, VoterRequest]
@@ -58,12 +59,16 @@ class Survey:
         proposal = self.state.accepted
         return proposal is not None and not proposal.record.has_epoch_of(self.record.layout)
 
+    def has_reached_hosts(self, hosts: list[HostEntry]) -> bool:
+        """An operator declares a host lost by omitting it, so a listed one must have answered."""
+        return all(host.name in self.reached_targets for host in hosts)
+
     def can_add_voters(self, names: set[str]) -> bool:
         """Return whether the hosts `names` may get an epoch whose deployment was interrupted.
 
         Their empty disks may also have lost a later epoch, so every other host must have answered.
         """
-        is_complete = all(host.name in self.reached_targets for host in self.record.layout.hosts)
+        is_complete = self.has_reached_hosts(self.record.layout.hosts)
         return is_complete and self.record.has_majority(self.counted_names | names)
 
     def has_forced_record(self) -> bool:

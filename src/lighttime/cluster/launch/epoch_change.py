@@ -22,12 +22,10 @@ from lighttime.cluster.launch.deployment import (
 from lighttime.cluster.launch.provisioning import has_damaged_input, identify_epoch, install_epoch
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.manifest import Manifest, read_manifest, update_manifest
+from lighttime.cluster.placement.commit_extents import describe_outdated_store
 from lighttime.cluster.placement.epochs import (
-    CommitExtents,
     HostInventory,
     check_host_names,
-    describe_omitted_commits,
-    describe_rolled_back_host,
     find_required_epoch,
     lacks_current_replica,
     plan_epoch,
@@ -158,10 +156,12 @@ class _Attempt:
         return list(self._voters.errors.values()) if self._voters else []
 
     def renew_manifest(self) -> Manifest | None:
-        """Return None if the record has changed, so that another attempt must read it."""
+        """Return None if the record has changed or a vote was lost, so that it is read again."""
         layout = self.manifest.layout
         statuses = self._deployment.map_hosts(lambda _, host: host.get_status())
         survey = self._voters.survey_voters() if self._voters else None
+        if survey and not survey.has_reached_hosts(self._hosts):
+            return None
         if survey and not survey.record.has_epoch_of(layout):
             self._adopt_epoch(survey)
             return None
@@ -266,50 +266,27 @@ class _Attempt:
         original = read_manifest(directory) if directory else None
         return bool(original and original.is_deployed and original.layout.epoch == layout.epoch)
 
-    def _describe_omitted_commits(self, survey: Survey | None, required_epoch: int) -> str:
-        """The nodes ask their mirrors and witnesses themselves, but only on the listed hosts."""
-        layout = self.manifest.layout
-        if self._voters is None or survey is None or layout.is_forced:
+    def _describe_outdated_store(self, survey: Survey | None, required_epoch: int) -> str:
+        """A node asks only the listed hosts, and only about its own store."""
+        layout, voters = self.manifest.layout, self._voters
+        if voters is None or survey is None or layout.is_forced:
             return ""
         listed_names = {host.name for host in self._hosts}
         votes = survey.votes
         # One daemon can be reached under two names.
         listed_daemons = {votes[name].incarnation for name in listed_names & votes.keys()}
         names = {name for name, vote in votes.items() if vote.incarnation not in listed_daemons}
-        if not (omitted := self._voters.read_commit_extents(names, required_epoch)):
-            return ""
+        witnesses = voters.read_commit_extents(dict.fromkeys(names | listed_names), required_epoch)
         deadline = time.monotonic() + _COMMIT_TIMEOUT_S
         while True:  # a running node sends a frame to its mirror before it writes its own log
-            listed = self._voters.read_commit_extents(listed_names, required_epoch)
-            problem = describe_omitted_commits(layout, omitted, [CommitExtents(), *listed.values()])
+            sources = voters.read_commit_extents(dict.fromkeys(listed_names), required_epoch)
+            if silent_names := listed_names - (witnesses.keys() & sources.keys()):
+                name = min(silent_names)
+                raise RunError(f"host {name} did not list its commits: {voters.errors[name]}")
+            problem = describe_outdated_store(layout, witnesses, sources)
             if not problem or time.monotonic() > deadline:
                 return problem
             time.sleep(_MAX_BACKOFF_S)
-
-    def _describe_rolled_back_host(
-        self, survey: Survey | None, statuses: list[HostStatus], required_epoch: int
-    ) -> str:
-        """A node that has lost its other replica cannot tell that its host's disk is old.
-
-        Only running nodes notice a restore of their files; a running daemon does not.
-        """
-        layout = self.manifest.layout
-        if self._voters is None or survey is None or layout.is_forced or not layout.mirror_hosts:
-            return ""
-        listed_names = {host.name for host in self._hosts}
-        unverified_names = {
-            host.name
-            for host, status in zip(self._hosts, statuses, strict=True)
-            if (vote := survey.votes.get(host.name))
-            and not (vote.is_trusted and status.has_supervisor)
-        }
-        if not unverified_names:
-            return ""
-        others = list(self._voters.read_commit_extents(set(survey.votes), required_epoch).values())
-        listed = self._voters.read_commit_extents(listed_names, required_epoch)
-        names = sorted(unverified_names & listed.keys())
-        problems = (describe_rolled_back_host(layout, name, others, listed) for name in names)
-        return next(filter(None, problems), "")
 
     def _plan_next_epoch(self, survey: Survey | None, statuses: list[HostStatus]) -> Layout:
         layout, deployment = self.manifest.layout, self._deployment
@@ -329,9 +306,7 @@ class _Attempt:
 
         inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
         next_layout = plan_layout(inventories)  # a refusal at this point leaves the nodes running
-        required_epoch = next_layout.required_epoch
-        problem = self._describe_omitted_commits(survey, required_epoch)
-        if problem := problem or self._describe_rolled_back_host(survey, statuses, required_epoch):
+        if problem := self._describe_outdated_store(survey, next_layout.required_epoch):
             if not self._force:
                 raise InputError(f"{self._run_directory}: {problem}")
             needs_force = True

@@ -1,8 +1,7 @@
 """Runs the procedures of `consensus.proposer` against a run's daemons and directories."""
 
-import contextlib
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -22,7 +21,7 @@ from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Read, Vote, VoterRequest
 from lighttime.cluster.errors import DiskFullTimeoutError, RunError
 from lighttime.cluster.manifest import Manifest
-from lighttime.cluster.placement.epochs import CommitExtents
+from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.plan.errors import InputError
@@ -125,15 +124,19 @@ class Voters:
     def propose_record(self, survey: Survey, record: EpochRecord) -> EpochRecord | None:
         return self.run_procedure(proposer.propose_record(survey, record, secrets.randbits(63)))
 
-    def read_commit_extents(self, names: set[str], min_epoch: int) -> dict[str, CommitExtents]:
-        """Omit the hosts that do not answer."""
+    def read_commit_extents(
+        self, host_nodes: Mapping[str, list[int] | None], min_epoch: int
+    ) -> dict[str, CommitExtents]:
+        """Read the given nodes of each host, or all for None. Omit the hosts that do not answer."""
 
         def read_host(host: RemoteHost) -> CommitExtents | None:
-            with contextlib.suppress(OSError, RunError):
-                return host.get_commit_extents(min_epoch)
-            return None
+            try:
+                return host.get_commit_extents(min_epoch, host_nodes[host.entry.name])
+            except (OSError, RunError) as error:
+                self.errors[host.entry.name] = str(error) or repr(error)
+                return None
 
-        hosts = [host for host in self._hosts if host.entry.name in names]
+        hosts = [host for host in self._hosts if host.entry.name in host_nodes]
         with ThreadPoolExecutor(max(1, len(hosts))) as executor:
             results = zip(hosts, executor.map(read_host, hosts), strict=True)
         return {host.entry.name: extents for host, extents in results if extents}

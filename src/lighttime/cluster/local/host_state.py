@@ -103,6 +103,7 @@ class HostState:
         self.stop_path = self.control_directory / "stop"  # exists once nodes should close
         self.finished_path = self.control_directory / "finished"  # they close at the plan's end
         self.served_path = self.control_directory / "served.json"  # see `Host.record_service`
+        self.catch_up_path = self.control_directory / "catch-up.json"  # exists after a restore
         self.removed_path = self.control_directory / "removed"  # exists once stores are deleted
         self.failure_path = self.control_directory / "failure.json"
         self.snapshot_path = self.control_directory / "status.json"
@@ -160,6 +161,12 @@ class HostState:
             assignment = self.read_assignment()
             epoch = assignment.layout.epoch if assignment else None
         return NO_EPOCH if epoch is None else epoch
+
+    def read_catch_up_targets(self) -> dict[int, int]:
+        try:
+            return read_record(self.catch_up_path, dict[int, int]) or {}
+        except InputError:  # like a damaged watermark, it shows nothing
+            return {}
 
     def read_failure(self) -> str:
         for directory in (self.control_directory, self.runtime_directory):

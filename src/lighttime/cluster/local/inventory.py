@@ -1,11 +1,12 @@
 """Lists the replicas on a host's disk."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 from lighttime.cluster.local.host_state import HostState
-from lighttime.cluster.placement.epochs import CommitExtents, HostInventory
+from lighttime.cluster.placement.commit_extents import CommitExtents
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.mirror.witness import get_witness_path
 from lighttime.store.errors import StoreError
@@ -65,20 +66,23 @@ def read_replica_versions(state: HostState) -> list[ReplicaVersion]:
     return versions
 
 
-def read_commit_extents(state: HostState, min_epoch: int) -> CommitExtents:
+def read_commit_extents(
+    state: HostState, min_epoch: int, nodes: Collection[int] | None = None
+) -> CommitExtents:
     """Read the watermarks, and the logs of the replicas that were complete in `min_epoch`."""
-    extents = CommitExtents({}, {}, {})
     assignment = state.read_assignment()
     if assignment is None:
-        return extents
-    for node in range(len(assignment.layout.node_names)):
+        return CommitExtents()
+    extents = CommitExtents({}, {}, {}, state.read_catch_up_targets())
+    for node in range(len(assignment.layout.node_names)) if nodes is None else nodes:
         paths = (
             get_watermark_path(state.directory, node),
             get_witness_path(state.mirror_directory, node),
         )
         extents.acknowledged[node] = max(read_watermark(path).sequence for path in paths)
     for directory, identity in _list_replicas(state, assignment):
-        if identity.epoch >= min_epoch and (frames := _read_frames(directory)):
+        is_selected = identity.node in extents.acknowledged and identity.epoch >= min_epoch
+        if is_selected and (frames := _read_frames(directory)):
             node, frame = identity.node, frames[-1]
             extents.stored[node] = max(frame.sequence, extents.stored.get(node, 0))
             # A mirror cannot know whether its last frame under the clock was acknowledged.

@@ -19,50 +19,6 @@ class HostInventory(msgspec.Struct, frozen=True):
     confirmed_epoch: int = NO_EPOCH  # of its newest replica that has a commit under the clock
 
 
-class CommitExtents(msgspec.Struct, frozen=True):
-    """By node: how far one host knows its log, as sequence numbers of frames."""
-
-    stored: dict[int, int] = {}  # the last in its replicas
-    acknowledged: dict[int, int] = {}  # the last on which a client or a neighbor may rely
-    confirmed: dict[int, int] = {}  # the last that was durable on all replicas
-
-
-def describe_omitted_commits(
-    layout: Layout, omitted: dict[str, CommitExtents], listed: list[CommitExtents]
-) -> str:
-    """Name an omitted host that knows of commits which all listed ones lack, or return "".
-
-    `omitted` is by host name, and was read before `listed`, since the nodes may be running.
-    """
-    for name, extents in omitted.items():
-        for node, sequence in extents.acknowledged.items():
-            if sequence > max(item.stored.get(node, 0) for item in listed):
-                return (
-                    f"the hosts file omits {name}, which knows of later commits of node "
-                    f"{layout.node_names[node]} than the listed hosts have; list it too"
-                )
-    return ""
-
-
-def describe_rolled_back_host(
-    layout: Layout, name: str, others: list[CommitExtents], listed: dict[str, CommitExtents]
-) -> str:
-    """Return "" unless host `name` has a node's only replica, and `others` show its disk is old.
-
-    `others` were read before `listed`, which is by host name.
-    """
-    stored = listed[name].stored
-    is_old = any(item.confirmed.get(node, 0) > stored[node] for item in others for node in stored)
-    replicated_nodes = {n for other, item in listed.items() if other != name for n in item.stored}
-    if not is_old or stored.keys() <= replicated_nodes:
-        return ""
-    node_name = layout.node_names[min(stored.keys() - replicated_nodes)]
-    return (
-        f"host {name} has an old disk, and no other listed host has a copy of the store of node "
-        f"{node_name}; list a host that has a current one, or use `resume --force`"
-    )
-
-
 def check_host_names(layout: Layout, hosts: list[HostEntry], disk_names: list[str]) -> None:
     """Raise InputError if one of `hosts` has another host's disk. A disk may get a free name."""
     names, current_names = ({host.name for host in item} for item in (hosts, layout.hosts))

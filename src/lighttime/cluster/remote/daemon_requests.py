@@ -21,7 +21,8 @@ from lighttime.cluster.local.resources import describe_machine, measure_core_spe
 from lighttime.cluster.local.result_files import list_held_files, list_result_files
 from lighttime.cluster.local.subprocesses import discard_process, spawn_module
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.placement.epochs import CommitExtents, HostInventory
+from lighttime.cluster.placement.commit_extents import CommitExtents
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.cluster.remote.trial_server import TrialServer
@@ -148,9 +149,11 @@ class RequestServer:
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
-            case messages.GetCommitExtents(run_id, min_epoch):
+            case messages.GetCommitExtents(run_id, min_epoch, nodes):
                 host = self._registry.find_run(run_id)
-                return read_commit_extents(host.state, min_epoch) if host else CommitExtents()
+                return (
+                    read_commit_extents(host.state, min_epoch, nodes) if host else CommitExtents()
+                )
             case messages.ListReplicas(run_id):
                 return read_replica_versions(self._get_run(run_id).state)
             case messages.CheckInput(run_id):

@@ -97,9 +97,10 @@ class ListReplicas(RunRequest, frozen=True):
 
 
 class GetCommitExtents(RunRequest, frozen=True):
-    """The reply is an `epochs.CommitExtents`."""
+    """The reply is a `commit_extents.CommitExtents`."""
 
     min_epoch: int
+    nodes: list[int] | None = None  # None means all
 
 
 class GetInventory(RunRequest, frozen=True):

@@ -16,7 +16,8 @@ from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
 from lighttime.cluster.local.inventory import ReplicaVersion
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.placement.epochs import CommitExtents, HostInventory
+from lighttime.cluster.placement.commit_extents import CommitExtents
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote import messages
 from lighttime.plan.file_system import MAX_NAME_SIZE, shorten_name
@@ -154,8 +155,8 @@ class RemoteHost(DaemonClient):
         reply = self.send_request(messages.GetInventory(self._run_id))
         return msgspec.msgpack.decode(reply, type=HostInventory)
 
-    def get_commit_extents(self, min_epoch: int) -> CommitExtents:
-        reply = self.send_request(messages.GetCommitExtents(self._run_id, min_epoch))
+    def get_commit_extents(self, min_epoch: int, nodes: list[int] | None) -> CommitExtents:
+        reply = self.send_request(messages.GetCommitExtents(self._run_id, min_epoch, nodes))
         return msgspec.msgpack.decode(reply, type=CommitExtents)
 
     def list_replicas(self) -> list[ReplicaVersion]:

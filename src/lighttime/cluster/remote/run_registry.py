@@ -21,6 +21,7 @@ from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
+from lighttime.cluster.remote.disk_check import check_disk
 from lighttime.cluster.remote.messages import StoredRun
 from lighttime.cluster.remote.remote_host import probe_daemons
 from lighttime.cluster.remote.voting_host import VotingHost
@@ -211,18 +212,21 @@ class RunRegistry:
             survey = voters.survey_voters()
             if not survey.record.has_epoch_of(layout):
                 self._leave_epoch(host, assignment)
-            elif voters.confirm_epoch(survey):
-                host.record_confirmation(survey.record)
+                return
+            if voters.confirm_epoch(survey):
+                missing_voters = check_disk(host, assignment, survey.record, voters)
+            elif survey.has_majority():
+                missing_voters = ["the launcher that has proposed the next epoch"]
             else:
                 missing_voters = voters.list_missing_voters(survey)
-                if survey.has_majority():
-                    missing_voters = ["the launcher that has proposed the next epoch"]
-                if missing_voters != host.missing_voters:
-                    _logger.warning(
-                        "run %s: waiting for `resume`, because epoch %d is unconfirmed without %s",
-                        *(layout.run_id, layout.epoch, "; ".join(missing_voters)),
-                    )
-                host.missing_voters = missing_voters
+        if not missing_voters:
+            host.record_confirmation(survey.record)
+        elif missing_voters != host.missing_voters:
+            _logger.warning(
+                "run %s: waiting for `resume`, because epoch %d is unconfirmed without %s",
+                *(layout.run_id, layout.epoch, "; ".join(missing_voters)),
+            )
+            host.missing_voters = missing_voters
 
     def _consult_peers(self, host: VotingHost) -> bool:
         """Learn from the other hosts what a launcher, which may be dead, would say.
