@@ -63,6 +63,7 @@ The model check (`verification/replica_model.py`) and independent testers found 
 - A voter waited for disk space like any control file, so one full host blocked the `resume` that omitted it.
 - One host was restored and a second lost. The third showed that the first was old, but only to the nodes that it mirrored.
   The first remedy compared only hosts whose daemons had restarted, and so missed a restore under the daemon of a failed run.
+  The second lost its evidence when the host [caught up in part](catch-up-targets.md).
 - A dead host without replicas blocked the collection, so a further voter made a run less available. Once the collection
   skipped it, such a host came back to an ended run and polled its peers for ever; it now leaves when it finds them closed and inactive.
 - A host that was erased during a `resume` was given the served epoch again.

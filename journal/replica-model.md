@@ -59,6 +59,8 @@ Ending a schedule as soon as a fault makes a rollback undetectable would have be
 | A witness reveals a rollback, and the next `resume` omits it | Loss under a passed audit | Seal the witnessed frame into the local watermark | Seed 403, in the check of `--force` |
 | A host is restored, and `resume` omits its mirror's host, which answers | Loss under a passed audit | Compare the omitted voters' sequence numbers with the listed hosts' | Excused traces |
 | That comparison sees a mirror that is one frame ahead of its running store | A sound `resume` is refused | Read the listed hosts again for some seconds | A test's schedule |
+| The survey loses the request to a listed host, which alone knows that a restored host's epoch has started | Loss under a passed audit | Repeat the attempt until every listed host has answered | Seed 624118 |
+| A restored host catches up in part, and `resume` omits a lost mirror | Loss under a passed audit | [Catch-up targets](catch-up-targets.md) | A tester; the model had no host with two mirror hosts, and its oracle excused the loss |
 | A daemon restarts beside a live supervisor, after its files were overwritten in place | A trusted voter with an old disk | Distrust the disk after every restart | Reading; not modelled |
 
 Over 300,000 schedules ran in all. Their other reports, about twenty, were faults of the oracle: it missed a repeated acceptance, a copy's
@@ -66,11 +68,7 @@ facts or an acceptance that a restore had removed, or took a diverged replica fo
 docs/verification.md states: a copy that votes beside its original, an emptied voter that receives a known epoch from a directory that has not
 recorded deploying it, and an incomplete replica, which `resume` does not see.
 
-Two sequences stay open. In seed 624118, the sole host a of epoch 1 is restored to epoch 0, and only b has learned that epoch 1 started. A rebuilt
-directory resumes on a, b and c. b answers every request except the survey's, which is lost, so a alone is the majority and the start is missed.
-An attempt should be repeated unless every listed host is in `Survey.reached_targets`; that is not built or tested.
-
-In seed 508687, a host's disk is copied, and the copy is listed while the original runs. One launcher has the votes of
+One sequence stays open. In seed 508687, a host's disk is copied, and the copy is listed while the original runs. One launcher has the votes of
 a and the original, and a concurrent one those of the copy and the run directory. Both choose an epoch 1, although a answers both. Majorities intersect only
 if a name is one disk. Refusing when two daemons answer under one name would close it while both are reachable; that is not built, and the oracle excuses the fork.
 

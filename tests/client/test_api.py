@@ -48,6 +48,14 @@ def test_payloads_of_all_sizes_arrive_once_with_their_attributes(client, endpoin
         assert bundle.delivery_time > bundle.creation_time + 30
 
 
+def test_priority_is_accepted_in_any_case(client, endpoint):
+    client.submit("rover", endpoint, b"science", priority="BULK")
+    with client.open_receiver(endpoint) as receiver:
+        bundle = receiver.receive(TIMEOUT_S)
+        receiver.acknowledge(bundle)
+    assert bundle.priority == "bulk"
+
+
 def test_idempotency_key_survives_a_kill_of_the_source(live_run, client, endpoint):
     first = client.submit("rover", endpoint, b"command", key="command 1")
     live_run.kill_node("rover")

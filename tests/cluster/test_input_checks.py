@@ -44,6 +44,19 @@ def test_host_that_cannot_hold_its_mirrors_is_refused(limit):
     assert problem.startswith("host mirrors ")
 
 
+@pytest.mark.parametrize(
+    ("limit", "problem_count"),
+    [({"task_limit": 6}, 1), ({"memory_bytes": 10**6}, 1), ({"disk_bytes": 10**6}, 0)],
+)
+def test_witness_needs_processes_but_no_store(limit, problem_count):
+    model = ResourceModel(make_scenario(both_ways("a", "b", 0, 100)).plan, "real")
+    hosts = [HostEntry("127.0.0.1", 1, "nodes"), HostEntry("127.0.0.1", 2, "witness")]
+    layout = Layout("0" * 16, ["a", "b"], [0, 0], 1.0, hosts)
+    machines = [MACHINE, msgspec.structs.replace(MACHINE, **limit)]
+    problems = check_machines(model, layout, machines).problems
+    assert [problem.split()[1] for problem in problems] == ["witness"] * problem_count
+
+
 def test_disk_need_follows_live_data():
     for result in (check_month(0), check_month(10, "virtual")):
         assert result.problems == result.warnings == []

@@ -3,6 +3,7 @@
 import shutil
 from unittest.mock import patch
 
+import msgspec
 import pytest
 
 import lighttime
@@ -11,11 +12,14 @@ from lighttime.cluster.errors import RunError
 from lighttime.cluster.launch import epoch_change, provisioning
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.manifest import read_manifest
+from lighttime.cluster.placement.layout import HostEntry
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.hosts_file import read_hosts_file
-from lighttime.cluster.remote.remote_host import RemoteHost
+from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
 from lighttime.emulator.context import PHASE_STARTING
 from lighttime.plan.errors import InputError
+from lighttime.transport.blocking import BlockingConnection, open_connection
+from lighttime.transport.cluster_key import read_key
 from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
 from tests.support.commands import capture_command
 from tests.support.paced_cluster import Cluster, is_rejoined
@@ -358,3 +362,30 @@ def test_daemon_of_another_release_is_refused(cluster, tmp_path, monkeypatch):
         lighttime.resume_run(cluster.run_directory)
     status = wait_for_status(cluster.run_directory, "stalled")
     assert "install the same lighttime" in status.waiting_for[0]
+
+
+def test_release_0_4_0_is_refused_as_a_peer_and_as_a_daemon(cluster):
+    """Its requests and replies have no `release`."""
+    cluster.start_daemons("a")
+    entry = HostEntry("127.0.0.1", cluster.daemons["a"].port, "a")
+    key = read_key(cluster.testbed.key_file)
+    with open_connection((entry.address, entry.port), key, 30) as connection:
+        connection.send(msgspec.msgpack.encode({"type": "ListRuns"}))
+        reply = msgspec.msgpack.decode(next(filter(None, iter(connection.receive, None))))
+    assert "its peer is lighttime 0.4.0 or earlier" in reply["error"]
+
+    old_reply = msgspec.msgpack.encode({"value": [], "error": ""})
+    with (
+        patch.object(BlockingConnection, "receive", return_value=old_reply),
+        pytest.raises(RunError, match=r"the daemon is lighttime 0\.4\.0 or earlier"),
+    ):
+        DaemonClient(entry, key).list_runs()
+
+
+def test_status_names_a_failing_witness(cluster):
+    cluster.start_run("av")
+    path = next(cluster.daemons["v"].directory.glob("runs/*/mirrors/0-0.witness"))
+    path.unlink()
+    path.mkdir()
+    expected = "node rover on a, whose witness session keeps failing"
+    wait_for_status(cluster.run_directory, "stalled", lambda s: expected in s.waiting_for[0])

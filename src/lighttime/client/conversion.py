@@ -93,7 +93,8 @@ class Converter:
     def build_offer(self, source: Endpoint, submission: Submission, size: int) -> Offer:
         """Validate `submission`, whose payload has `size` bytes."""
         check_payload_size(size)
-        if submission.priority not in PRIORITY_NAMES:
+        priority = str(submission.priority).lower()
+        if priority not in PRIORITY_NAMES:
             raise InputError(
                 f"priority {submission.priority!r} is not one of {', '.join(PRIORITY_NAMES)}"
             )
@@ -123,7 +124,7 @@ class Converter:
             destination_service=destination.service,
             report_to=report_to.node,
             report_to_service=report_to.service,
-            priority=PRIORITY_NAMES.index(submission.priority),
+            priority=PRIORITY_NAMES.index(priority),
             lifetime=convert_lifetime(submission.lifetime),
             size=size,
             green_size=green_size,

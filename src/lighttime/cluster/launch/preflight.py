@@ -213,8 +213,11 @@ class ResourceModel:
                 plan, samples, record_count, queues.max(axis=1)
             )
 
-    def estimate_nodes(self, nodes: Sequence[int], mirror_count: int = 0) -> ResourceEstimate:
-        """Estimate the peak needs of `nodes` and `mirror_count` mirrors on one machine."""
+    def estimate_nodes(
+        self, nodes: Sequence[int], mirror_count: int = 0, witness_count: int = 0
+    ) -> ResourceEstimate:
+        """Estimate the peak needs of `nodes`, mirrors and witness sessions on one machine."""
+        session_count = mirror_count + witness_count
         nodes, count, records = list(nodes), len(nodes), self._node_record_count
         fragment_memory, fragment_disk = self._fragment_costs[nodes].sum(axis=0)
         file_size, lagging_size, stored_size = self._payload_sizes[:, nodes].sum(axis=1)
@@ -222,7 +225,7 @@ class ResourceModel:
         state_memory = fragment_memory + _NEIGHBOR_MEMORY * self._neighbor_counts[nodes].sum()
         state_memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
         node_memory = _NODE_MEMORY + min(_RECORD_NODE_MEMORY * records, _MAX_NODE_MEMORY_GROWTH)
-        replay_memory = _SUPERVISOR_MEMORY + node_memory * count + _MIRROR_MEMORY * mirror_count
+        replay_memory = _SUPERVISOR_MEMORY + node_memory * count + _MIRROR_MEMORY * session_count
         worker_memory = _estimate_worker_memory(records * count)
         audit_memory = worker_memory or _RECORD_AUDIT_MEMORY * records * count
         # Node processes end before the audit, whereas the in-process driver keeps its heap.
@@ -239,8 +242,8 @@ class ResourceModel:
         neighbor_count = int(self._neighbor_counts[nodes].max(initial=0))
         return ResourceEstimate(
             descriptor_count=count_required_descriptors(neighbor_count),
-            task_count=2 * (count + mirror_count) + 3,
-            min_memory_bytes=_MIN_NODE_MEMORY * count + _MIN_MIRROR_MEMORY * mirror_count,
+            task_count=2 * (count + session_count) + 3,
+            min_memory_bytes=_MIN_NODE_MEMORY * count + _MIN_MIRROR_MEMORY * session_count,
             expected_memory_bytes=int(memory),
             in_process_memory_bytes=int(
                 base_memory + _SUPERVISOR_MEMORY + heap_size + worker_memory

@@ -37,6 +37,7 @@ from lighttime.cluster.placement.layout import (
 from lighttime.cluster.placement.load import LoadForecast
 from lighttime.cluster.placement.mirrors import place_mirrored_nodes
 from lighttime.cluster.placement.nodes import place_nodes
+from lighttime.cluster.placement.witnesses import list_recording_witnesses
 from lighttime.cluster.remote.bootstrap import reach_daemons
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
@@ -80,7 +81,8 @@ def create_layout(
     def is_acceptable(node_hosts: list[int]) -> bool:
         if has_weights:
             return len(set(node_hosts)) == len(hosts)
-        candidate = msgspec.structs.replace(layout, node_hosts=node_hosts)
+        # Only the nodes count, and an unpaced layout has no witnesses.
+        candidate = msgspec.structs.replace(layout, node_hosts=node_hosts, speed=None)
         result = check_machines(model, candidate, machines)
         return not result.problems and not result.warnings
 
@@ -131,8 +133,10 @@ def check_machines(
     model: ResourceModel, layout: Layout, machines: list[Machine]
 ) -> PreflightResult:
     combined = PreflightResult()
-    for index in layout.list_replica_hosts():
-        estimate = model.estimate_nodes(layout.get_nodes(index), layout.mirror_hosts.count(index))
+    witness_hosts = list_recording_witnesses(layout)
+    for index in sorted({*layout.list_replica_hosts(), *witness_hosts}):
+        session_counts = layout.mirror_hosts.count(index), witness_hosts.count(index)
+        estimate = model.estimate_nodes(layout.get_nodes(index), *session_counts)
         name = f"host {layout.get_host_name(index)}" if layout.hosts else "this machine"
         result = check_resources(estimate, machines[index], name)
         combined.problems.extend(result.problems)

@@ -13,6 +13,7 @@ from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.local.process_lock import is_file_locked
 from lighttime.cluster.manifest import Manifest, get_lock_path, read_manifest
 from lighttime.cluster.placement.layout import Layout
+from lighttime.cluster.placement.witnesses import list_recording_witnesses
 from lighttime.emulator.context import (
     PHASE_CLOSED,
     PHASE_FINISHED,
@@ -126,8 +127,9 @@ def _describe_stall_causes(
 
 
 def _describe_mirror_errors(layout: Layout, statuses: list[HostStatus]) -> list[str]:
+    kind = "witness" if list_recording_witnesses(layout) else "mirror"
     return [
-        f"{layout.describe_node(node)}, whose mirror session keeps failing ({reason})"
+        f"{layout.describe_node(node)}, whose {kind} session keeps failing ({reason})"
         for status in statuses
         for node, reason in status.mirror_errors.items()
     ]

@@ -25,6 +25,12 @@ def list_witness_hosts(layout: Layout) -> list[list[int]]:
     return witnesses
 
 
+def list_recording_witnesses(layout: Layout) -> list[int]:
+    """Return, by node, the host that records its commits. The result is empty if none does."""
+    witnesses = list_witness_hosts(layout)
+    return [witnesses[host][0] for host in layout.node_hosts] if any(witnesses) else []
+
+
 def list_consulted_hosts(layout: Layout, host: int, has_served: bool) -> list[int]:
     """Return the witnesses that a recovery on `host` asks. The one that records, if any, is first.
 
