@@ -85,6 +85,14 @@ def test_run_is_stalled_once_no_host_makes_progress(tmp_path, hosts, has_launche
     assert status.waiting_for == ["node station on b, which is running (its mirror is on a)"]
 
 
+def test_run_is_not_running_while_a_host_with_only_mirrors_is_empty(tmp_path, hosts):
+    layout = replace(LAYOUT, node_names=["rover"], node_hosts=[0], mirror_hosts=[1])
+    statuses = [hosts[0].get_status(), HostStatus(epoch=0)]
+    manifest = replace(MANIFEST, layout=layout)
+    assert build_run_status(tmp_path, manifest, statuses).state == "running"
+    assert build_run_status(tmp_path, manifest, [statuses[0], HostStatus()]).state == "starting"
+
+
 def test_run_is_not_stalled_while_its_slowest_node_computes(hosts):
     row = get_row(hosts[1])
     row[context.STATUS_PROGRESS_TIME] = time.monotonic_ns() - 6 * SECOND

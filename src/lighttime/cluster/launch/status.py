@@ -201,7 +201,9 @@ def build_run_status(
         elif manifest.is_stopping or phase == PHASE_FINISHED:
             state = "stopping"
         else:
-            state = "running" if phase == PHASE_RUNNING else "starting"
+            outdated_hosts = {h for h, item in enumerate(statuses) if item.epoch != layout.epoch}
+            has_mirrors = outdated_hosts.isdisjoint(layout.mirror_hosts)
+            state = "running" if phase == PHASE_RUNNING and has_mirrors else "starting"
     # Only a launcher keeps the snapshot current. A node with no known progress is skipped.
     known_times = [
         node.plan_time

@@ -30,6 +30,13 @@ def _read_frames(directory: Path) -> list[Frame]:
         return []
 
 
+def _read_watermark_sequence(path: Path) -> int:
+    try:
+        return read_watermark(path).sequence
+    except OSError:
+        return 0
+
+
 def read_inventory(state: HostState) -> HostInventory:
     assignment = state.read_assignment()
     if assignment is None:
@@ -79,7 +86,7 @@ def read_commit_extents(
             get_watermark_path(state.directory, node),
             get_witness_path(state.mirror_directory, node),
         )
-        extents.acknowledged[node] = max(read_watermark(path).sequence for path in paths)
+        extents.acknowledged[node] = max(map(_read_watermark_sequence, paths))
     for directory, identity in _list_replicas(state, assignment):
         is_selected = identity.node in extents.acknowledged and identity.epoch >= min_epoch
         if is_selected and (frames := _read_frames(directory)):
