@@ -87,6 +87,7 @@ def test_run_is_stalled_once_no_host_makes_progress(tmp_path, hosts, has_launche
 
 def test_run_is_not_running_while_a_host_with_only_mirrors_is_empty(tmp_path, hosts):
     layout = replace(LAYOUT, node_names=["rover"], node_hosts=[0], mirror_hosts=[1])
+    get_row(hosts[0])[context.STATUS_WAITING_FOR] = -1
     statuses = [hosts[0].get_status(), HostStatus(epoch=0)]
     manifest = replace(MANIFEST, layout=layout)
     assert build_run_status(tmp_path, manifest, statuses).state == "running"
