@@ -31,6 +31,8 @@ other replica is lost before the next commits.
 - An old disk beside an empty mirror now fails the run, where its node used to continue from the backup.
 - With five voters or more, a host that restarts while one of its peers is down starts no process until the peer is back or `resume` omits it.
   Its nodes with other mirrors used to continue. With three voters, it waited already.
+- Each `resume` that plans an epoch reads every replica's active log segment twice, and the daemons do so again. One reading of nine
+  Halcyon replicas with 2,835 frames took 22 to 37 ms of CPU time. A first start reads nothing.
 - Files that are restored under running nodes pass no such comparison, because no daemon restarts. If a node catches up and
   another one's mirror is then lost, only clients witness the rollback.
 

@@ -45,6 +45,10 @@ unnoticed:
 
 Ending a schedule as soon as a fault makes a rollback undetectable would have been simpler, but would have hidden all four.
 
+Of 6,000 schedules from seed 710,000, 184 ended at the limit. In five, a running host of the newest epoch had the lost fact on its disk. In four
+of those, a sole host was restored and `resume` did not ask the hosts of a later epoch, or the witness was cut off. In the fifth, it had been omitted
+while unreachable, and was listed again after the rollback.
+
 ## What it found in the new design
 
 | Sequence | Result | Rule | Found by |
