@@ -62,7 +62,7 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
         ),
         (
             "Lost contact on a->relay",
-            "next contact starts at T+0:16:40",
+            "next usable at T+0:16:40",
             [
                 *both_ways("a", "relay", 100, 200),
                 *both_ways("relay", "b", 300, 400),

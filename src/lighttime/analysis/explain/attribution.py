@@ -7,10 +7,11 @@ every result so far still has its replays (journal/shown-causes.md).
 
 import contextlib
 import time
+from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
-from itertools import chain, groupby, pairwise
+from itertools import chain, filterfalse, groupby, pairwise
 from typing import Final
 
 import numpy as np
@@ -19,7 +20,7 @@ from lighttime.analysis.explain.candidates import Candidates, Mode, Stage
 from lighttime.analysis.explain.counterfactuals import Undo
 from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.failure import Failure
-from lighttime.analysis.explain.replays import Replayer, ReplayResult
+from lighttime.analysis.explain.replays import MissedTotals, Replayer, ReplayResult
 from lighttime.analysis.explain.undelivered import find_missed, select_submissions
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.result_cache import ResultCache
@@ -34,6 +35,7 @@ _MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledg
 _MAX_SUBMISSION_COUNT: Final = 5_000_000  # each takes about 100 B during a replay
 _MIN_REPLAY_COUNT: Final = 32  # at that speed; a run is slow if the budget has room for fewer
 _MAX_CHOICE_COUNT: Final = 3
+_MAX_NARROWING_FAILURE_COUNT: Final = 12  # per cause
 _NOT_REPRODUCED: Final = (
     "a replay misses other bundles than the run, as it can after clients' traffic, an unscripted "
     "restart or a change of version"
@@ -56,6 +58,8 @@ class Attribution:
     solo_size: int | None = None  # the gain without `context`, if it was measured and is less
     # Those of `submissions` in whose place that replay delivers others of equal priority.
     substituted: IntArray = field(default_factory=lambda: np.empty(0, np.int64))
+    # Of those two replays. Their difference exceeds `size` if another cause has the same gain.
+    totals: tuple[MissedTotals, ...] = ()
 
     @property
     def location_count(self) -> int:
@@ -226,6 +230,8 @@ class _Search:
         while True:
             steps = [step for step in self._steps if step.end - step.start > 1]
             step = max(steps, key=lambda step: step.attribution.size, default=None)
+            if not self._replayer.replay_undos(self._context).missed_sizes.any():
+                has_stages = False
             if has_stages and self._count_open_bytes() > (step.attribution.size if step else 0):
                 has_stages = (stage := next(stages, None)) is not None
                 if stage is not None:
@@ -259,12 +265,17 @@ class _Search:
         return True
 
     def _narrow_undos(self, index: int) -> None:
-        """Keep one half of the cause's outages or downtimes for as long as that suffices."""
-        while middle := len((item := self.attributions[index]).undos) // 2:
-            halves = item.undos[:middle], item.undos[middle:]
-            narrowed = (replace(item, undos=half, solo_size=None) for half in halves)
-            if not any(self._try_attribution(index, part) for part in narrowed):
-                return
+        """Drop the cause's needless outages or downtimes, by ever shorter periods."""
+        pending = deque([sorted(self.attributions[index].undos, key=lambda undo: undo.start)])
+        failure_count = 0
+        while pending and failure_count < _MAX_NARROWING_FAILURE_COUNT:
+            item, dropped = self.attributions[index], pending.popleft()
+            if undos := tuple(filterfalse({*dropped}.__contains__, item.undos)):
+                if self._try_attribution(index, replace(item, undos=undos, solo_size=None)):
+                    continue
+                failure_count += 1
+            if middle := len(dropped) // 2:
+                pending += dropped[middle:], dropped[:middle]
 
     def _drop_context(self, index: int, locations: list[Undos]) -> None:
         """Drop as many of `locations` from the context as are unnecessary."""
@@ -290,6 +301,12 @@ class _Search:
         for index, item in enumerate(self.attributions):
             if item.context:
                 self._drop_context(index, _group_locations(item.context))
+
+    def list_attributions(self) -> Iterator[Attribution]:
+        """Yield the causes with their `totals`, which need no further replay."""
+        for item in self.attributions:
+            results = map(self._replayer.replay_undos, (item.context, item.context + item.undos))
+            yield replace(item, totals=tuple(result.sum_missed_sizes() for result in results))
 
 
 def _find_limitation(run: FinishedRun, seconds: float) -> str:
@@ -338,7 +355,8 @@ def attribute_misses(run: FinishedRun, seconds: float) -> ReplayCauses:
         limitation = "--budget ended first"
     except Exception as error:  # a plugin can raise anything
         return ReplayCauses(limitation=f"a replay failed with {type(error).__name__}: {error}")
-    causes = ReplayCauses(search.attributions, limitation, search.bound, bool(is_reproduced))
+    attributions = [*search.list_attributions()]
+    causes = ReplayCauses(attributions, limitation, search.bound, bool(is_reproduced))
     if is_reproduced is False:
         causes = ReplayCauses(limitation=_NOT_REPRODUCED)
     cache.write_result(seconds, causes)

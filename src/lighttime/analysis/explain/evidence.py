@@ -22,8 +22,11 @@ from lighttime.analysis.explain.failure import Diagnosis, Failure, MissedBundle
 from lighttime.analysis.explain.timers import find_timer_storms
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import format_percent, join_names
+from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.ledger import schema
+from lighttime.plan.model import ContactTable
 from lighttime.plan.units import describe_duration, describe_size, format_count
+from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.reachability import list_policies
 
 _MAX_LISTED_COUNT: Final = 3
@@ -60,9 +63,8 @@ def _select_main_direction(run: FinishedRun, undos: Sequence[Undo]) -> list[Undo
     return [undo for undo in undos if _get_hop(run, undo) == _get_hop(run, undos[0])]
 
 
-def _find_pass(run: FinishedRun, undo: Undo) -> tuple[int, int]:
-    """Return the planned pass that contains the outage `undo`."""
-    passes = run.passes
+def _find_pass(passes: ContactTable, undo: Undo) -> tuple[int, int]:
+    """Return the pass of `passes` that contains the outage `undo`."""
     is_match = (passes.link == undo.links[0]) & (passes.start <= undo.start)
     row = np.flatnonzero(is_match)[-1]
     return passes.start.item(row), passes.end.item(row)
@@ -83,7 +85,7 @@ def _format_outage_title(run: FinishedRun, undos: Sequence[Undo], is_moved: bool
     undo = undos[0]
     if len(_select_main_direction(run, undos)) > 1:
         return f"Outages on {run.format_hop(*_get_hop(run, undo))}"
-    start, end = _find_pass(run, undo)
+    start, end = _find_pass(run.passes, undo)
     kind = "Interrupted" if undo.end < end else "Short"
     if (undo.start, undo.end) == (start, end):
         kind = "Moved" if is_moved else "Lost"
@@ -179,29 +181,32 @@ def _describe_changes(run: FinishedRun, undos: Sequence[Undo]) -> str:
 
 
 def _describe_outages(run: FinishedRun, undos: Sequence[Undo]) -> Iterator[str]:
+    scheduled = find_passes(run.plan.get_scheduled_plan().contacts)
     for undo in sorted(undos, key=lambda undo: undo.start - undo.end)[:_MAX_LISTED_COUNT]:
-        window = _find_pass(run, undo)
         ending = "did not take place"
-        if window != (undo.start, undo.end):
+        if _find_pass(run.passes, undo) != (undo.start, undo.end):
             duration = describe_duration(undo.end - undo.start)
             ending = f"was down for {duration}, {run.format_interval(undo.start, undo.end)}"
-        link = run.format_link(undo.links[0])
-        yield f"The contact on {link} planned {run.format_interval(*window)} {ending}."
+        interval = run.format_interval(*_find_pass(scheduled, undo))
+        yield f"The contact on {run.format_link(undo.links[0])} planned {interval} {ending}."
 
 
 def _describe_next_contact(
-    classifier: FailureClassifier, undo: Undo, bundle: MissedBundle
+    classifier: FailureClassifier, undos: Sequence[Undo], bundle: MissedBundle
 ) -> Iterator[str]:
-    """State when the hop is next planned after the outage `undo`, if that ended its pass."""
+    """State the hop's next pass after the last outage before `bundle` was due, if that ended one."""
+    due_time = classifier.get_due_time(bundle)
+    if not (undos := [undo for undo in undos if undo.start <= due_time]):
+        return
+    undo = max(undos, key=lambda undo: undo.end)
     run, hop = classifier.run, _get_hop(classifier.run, undo)
     if not (rows := run.find_contacts(run.passes, hop, undo.end, run.plan.end)):
         yield "The plan has no later contact on this hop."
     elif (start := run.passes.start.item(rows[0])) > undo.end:
         verb = "is due by" if bundle.is_late else "lives until"
-        due_time = classifier.get_due_time(bundle)
         example = f"; {format_bundle(run.plan, bundle)} {verb} {run.format_time(due_time)}"
-        example *= due_time < run.plan.end
-        yield f"The hop's next contact starts at {run.format_time(start)}{example}."
+        example *= due_time < run.plan.end and bundle.outcome != Outcome.REFUSED
+        yield f"The hop is next usable at {run.format_time(start)}{example}."
 
 
 def _describe_hop_values(classifier: FailureClassifier, diagnosis: Diagnosis) -> Iterator[str]:
@@ -270,8 +275,7 @@ def _list_location_facts(
             undos = _select_main_direction(run, undos)
             lines = [*_describe_outages(run, undos)]
             lines += _describe_unplanned(run, undos[0], bundle.created, due_time)
-            last = max(undos, key=lambda undo: undo.end)
-            return [*lines, *_describe_next_contact(classifier, last, bundle)]
+            return [*lines, *_describe_next_contact(classifier, undos, bundle)]
         case Failure.REDUCED_RATE | Failure.CHANGED_DELAY | Failure.SEGMENT_LOSS:
             return [*_describe_hop_values(classifier, diagnosis)]
         case Failure.OUTDATED_PLAN | Failure.PLAN_UPDATE:
@@ -279,13 +283,26 @@ def _list_location_facts(
     return _describe_bound(causes) + describe_wait(classifier, bundle)
 
 
+def _describe_gain(item: Attribution) -> str:
+    """Describe the replay's own totals, unless its gain is just the bytes of the cause."""
+    before, after = item.totals
+    gains, size = np.subtract(before, after), describe_size(item.size)
+    if gains.min() >= 0 and describe_size(int(gains.sum())) == size:
+        return f"recovers {size}"
+    changes = " and ".join(
+        f"{describe_size(new)} {outcome} instead of {describe_size(old)}"
+        for outcome, old, new in zip(("undelivered", "late"), before, after, strict=True)
+        if old != new
+    )
+    return f"has {changes or 'other misses of the same size'}; this cause counts for {size}"
+
+
 def describe_attribution(
     classifier: FailureClassifier, causes: ReplayCauses, item: Attribution, bundle: MissedBundle
 ) -> Advice:
     """Describe a cause that replays show; `bundle` is one of its submissions."""
     run = classifier.run
-    gain = describe_size(item.size)
-    lines = [f"Tested: a replay with {_describe_changes(run, item.undos)} recovers {gain}."]
+    lines = [f"Tested: a replay with {_describe_changes(run, item.undos)} {_describe_gain(item)}."]
     if item.context:
         context = _describe_changes(run, item.context)
         lines.append(f"That replay, and the one that it is compared with, also have {context}.")
@@ -342,7 +359,7 @@ def _describe_unexplained(
     classifier: FailureClassifier, causes: ReplayCauses, diagnosis: Diagnosis, bundle: MissedBundle
 ) -> Advice:
     run = classifier.run
-    reason = causes.limitation or "no replayed change recovers them"
+    reason = causes.limitation or "the net gains of the replayed changes do not include them"
     if bundle.stream >= len(run.plan.flows):
         reason = "clients' bundles are not replayed"
     lines = [f"No cause is shown for these bundles, because {reason}. The following are facts."]

@@ -38,9 +38,18 @@ class _DeliveryMeter(OutcomeMeter):
         self.times[indexes] = records["time"][rows]
 
 
+class MissedTotals(NamedTuple):
+    undelivered_size: int = 0
+    late_size: int = 0
+
+
 class ReplayResult(NamedTuple):
     is_recovered: BoolArray  # per missed submission of the run: delivered, and on time if late
     missed_sizes: IntArray  # per group, of all submissions; a late group includes the undelivered
+
+    def sum_missed_sizes(self) -> MissedTotals:
+        undelivered_size, missed_size = self.missed_sizes.reshape(2, -1).sum(axis=1).tolist()
+        return MissedTotals(undelivered_size, missed_size - undelivered_size)
 
 
 class Replayer:
