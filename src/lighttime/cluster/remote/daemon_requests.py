@@ -14,14 +14,14 @@ import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.errors import DiskFullTimeoutError, retry_on_full_disk
-from lighttime.cluster.local.inventory import read_replica_versions
+from lighttime.cluster.local.inventory import read_commit_extents, read_replica_versions
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.resources import describe_machine, measure_core_speed
 from lighttime.cluster.local.result_files import list_held_files, list_result_files
 from lighttime.cluster.local.subprocesses import discard_process, spawn_module
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.placement.epochs import HostInventory
+from lighttime.cluster.placement.epochs import CommitExtents, HostInventory
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.cluster.remote.trial_server import TrialServer
@@ -32,6 +32,10 @@ from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
 _REQUEST_DECODER: Final = msgspec.msgpack.Decoder(messages.AnyRequest)
+
+
+def _refuse_release(release: str) -> None:
+    raise RunError(messages.describe_mixed_releases(messages.get_release(), release))
 
 
 class _Session:
@@ -56,7 +60,8 @@ class _Session:
         except (OSError, InputError, RunError) as error:
             error_text = str(error) or repr(error)
         is_disk_full = isinstance(future.exception(), DiskFullTimeoutError)
-        reply = messages.Reply(msgspec.Raw(msgspec.msgpack.encode(value)), error_text, is_disk_full)
+        encoded_value = msgspec.Raw(msgspec.msgpack.encode(value))
+        reply = messages.Reply(encoded_value, error_text, is_disk_full, messages.get_release())
         self.connection.send(msgspec.msgpack.encode(reply))
         return not error_text
 
@@ -106,6 +111,8 @@ class RequestServer:
 
     def _serve_request(self, session: _Session, request: messages.AnyRequest) -> None:
         match request:
+            case _ if request.release != messages.get_release():
+                session.send_result(partial(_refuse_release, request.release))
             case messages.RunTrial(arguments):
                 self._serve_trial(session, arguments)
             case messages.UploadInput(run_id):
@@ -128,21 +135,22 @@ class RequestServer:
 
     def _execute_request(self, request: messages.AnyRequest) -> object:
         match request:
-            case messages.DescribeMachine(version):
-                if version != messages.PROTOCOL_VERSION:
-                    raise RunError(
-                        f"the daemon's protocol version is {messages.PROTOCOL_VERSION} and the "
-                        f"launcher's is {version}; install the same lighttime on both"
-                    )
+            case messages.DescribeMachine():
                 machine = describe_machine(self._registry.directory)
                 return msgspec.structs.replace(machine, core_speed=measure_core_speed())
             case messages.ListRuns():
                 return self._registry.list_runs()
             case messages.GetStatus(run_id, inspect_processes):
                 return self._registry.get_status(run_id, inspect_processes=inspect_processes)
+            case messages.AskVoter(run_id, voter_request):
+                host = self._registry.find_run(run_id)
+                return None if host is None else host.ask_voter(voter_request)
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
+            case messages.GetCommitExtents(run_id, min_epoch):
+                host = self._registry.find_run(run_id)
+                return read_commit_extents(host.state, min_epoch) if host else CommitExtents()
             case messages.ListReplicas(run_id):
                 return read_replica_versions(self._get_run(run_id).state)
             case messages.CheckInput(run_id):
