@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from lighttime.analysis.explain import replays
+from lighttime.analysis.explain import candidates, replays
 from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.explain.failure import Failure
@@ -81,6 +81,54 @@ def test_only_the_outage_that_costs_data_is_named(tmp_path):
     cause = find_only_cause(create_network_run(tmp_path, contacts, flows, faults=faults))
     assert cause.title == "Lost contact on a->b"
     assert "no outage on a->b at T+0:15:00 recovers 1 kB" in cause.evidence[-1]
+
+
+def test_harmless_outage_between_two_costly_ones_is_not_named(tmp_path):
+    starts = range(100, 2100, 400)
+    contacts = [row for start in starts for row in both_ways("a", "b", start, start + 100)]
+    faults = [make_fault("a", "b", start, start + 100) for start in (100, 900, 1700)]
+    flows = [make_flow("a", "b", start=start, lifetime=200) for start in (50, 1650)]
+    cause = find_only_cause(create_network_run(tmp_path, contacts, flows, faults=faults))
+    assert "no outage on a->b at T+0:01:40, T+0:28:20 recovers 2 kB" in cause.evidence[-1]
+    assert "T+0:15:00" not in str(cause.evidence)
+
+
+def test_next_contact_follows_the_outage_that_cost_the_example(tmp_path):
+    starts = range(100, 2500, 400)
+    contacts = [row for start in starts for row in both_ways("a", "b", start, start + 100)]
+    faults = [make_fault("a", "b", start, start + 100) for start in (100, 1700)]
+    flows = [make_flow("a", "b", start=start, lifetime=200) for start in (50, 60, 1650)]
+    run = create_network_run(tmp_path, contacts, flows, faults=faults, acquisition_time=10)
+    evidence = find_only_cause(run).evidence
+    assert "The contact on a->b planned from T+0:01:40 to T+0:03:20 did not take place." in evidence
+    assert "The hop is next usable at T+0:08:30; flow1:0 lives until T+0:04:20." in evidence
+
+
+def test_cause_that_shares_its_gain_states_the_totals_of_its_replay(tmp_path):
+    """With enough storage, either relay can carry 500 kB of the 800 kB."""
+    contacts = both_ways("a", "r", 100, 152, 80_000) + both_ways("a", "s", 100, 152, 80_000)
+    contacts += both_ways("r", "b", 300, 400) + both_ways("s", "b", 300, 400)
+    flows = [make_flow("a", "b", count=40, size=20_000, interval=1, lifetime=900)]
+
+    def run_with_small_stores(names):
+        storage = dict.fromkeys(names, 200_000)
+        return create_network_run(tmp_path / names, contacts, flows, storage=storage, end=1000)
+
+    first, second = list_findings(run := run_with_small_stores("rs"), 9)
+    other = run_with_small_stores(run.get_name(first.diagnosis.node))
+    before, after = (800 - item.summary.bytes.delivered // 1000 for item in (run, other))
+    size = second.sizes.total() // 1000
+    assert before - after > size
+    assert second.advice.evidence[-1].endswith(
+        f"has {after} kB undelivered instead of {before} kB; this cause counts for {size} kB."
+    )
+
+
+def test_bound_is_not_computed_after_the_budget_has_ended(tmp_path, monkeypatch):
+    monkeypatch.setattr(replays, "_MAX_REPLAY_COUNT", 1)
+    monkeypatch.setattr(candidates, "compute_path_bound", None)
+    facts = find_only_cause(create_relay_run(tmp_path, 800))
+    assert "because --budget ended first" in facts.evidence[0]
 
 
 @pytest.mark.parametrize(

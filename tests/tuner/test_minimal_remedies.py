@@ -1,22 +1,28 @@
 """Remedies are minimal, concern the traffic that missed, and hold in the user's own files."""
 
 import re
+import time
 from functools import partial
 from random import Random
 
 import pytest
 
+from lighttime.analysis.explain.attribution import attribute_misses
 from lighttime.analysis.explain.remedies import describe_remedies
 from lighttime.analysis.trial import missed_traffic
 from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.cli.remedies import find_remedies
-from lighttime.scenario.changes import Change
+from lighttime.plan.constants import SECOND
+from lighttime.scenario.changed_files import list_request_lines
+from lighttime.scenario.changes import AddedContact, Change, RemedyReport, change_scenario
+from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import ErrorModel
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.remedies import replay, sizes
-from lighttime.tuner.remedies.reduction import reduce_remedy
+from lighttime.tuner.remedies.pass_requests import PassRequests
+from lighttime.tuner.remedies.reduction import EXTENSION_GROUP, reduce_remedy
 from lighttime.tuner.trials.runner import InlineExecutor, OutOfTimeError
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
@@ -225,6 +231,114 @@ def test_remedy_for_the_scenario_itself_is_written_if_other_samples_need_more(tu
     assert not diagnosis.remedies
     remedy = load_scenario(tmp_path / "remedies" / "extended-passes")
     assert replay_scenario(remedy, None).flows[0].late == 0
+
+
+def test_best_advice_delivers_everything_even_if_the_last_bundle_is_a_small_gain(advise):
+    flows = [make_flow("a", "b", count=100, interval=1, lifetime=500, deadline=500)]
+    flows.append(make_flow("a", "b", lifetime=200, deadline=200))
+    report, _ = advise(make_scenario(both_ways("a", "b", 900, 1000), flows, end=9000))
+    assert report.best_settings.undelivered_bytes == 0
+
+
+def make_station_files(passes, **flow):
+    """The times of `passes`, as (node, start, end, delay), hold at `earth`."""
+    files = PlanFiles({"end": 9000, "files.time_reference": "earth"})
+    files.contacts = [
+        {"source": source, "destination": destination, "start": start, "end": end}
+        | {"rate": 100, "delay": delay, "loss": 0}
+        for node, start, end, delay in passes
+        for source, destination in both_ways(node, "earth")
+    ]
+    flow |= {"name": "images", "source": "mars", "destination": "earth", "count": 1}
+    files.tables["flows"] = [flow]
+    return files
+
+
+@pytest.mark.parametrize(
+    ("flow", "expected"),
+    [
+        (
+            {"size": 2_000_000, "deadline": 2000},
+            "extend the contact mars->earth (default) that ends at 18 min 20 s until ",
+        ),
+        (
+            {"size": 500_000, "start": 2500, "deadline": 2000},
+            "add a contact mars->earth (default) from ",
+        ),
+    ],
+)
+def test_request_has_the_time_reference_of_the_plan(tune, advise, tmp_path, flow, expected):
+    files = make_station_files([("mars", 1000, 1100, 300), ("mars", 7000, 7300, 301)], **flow)
+    advise(load_scenario(files.write_files(tmp_path / "original")))
+    request = (tmp_path / "run" / "advice" / "request.txt").read_text()
+    assert expected in request and "# Times hold at earth" in request
+    edited, _ = files.apply_request(request.splitlines())
+    user, verified = (
+        find_passes(load_scenario(path).plan.contacts)
+        for path in (edited.write_files(tmp_path / "edited"), tmp_path / "run" / "advice")
+    )
+    assert (user.start.tolist(), user.end.tolist()) == (
+        verified.start.tolist(),
+        verified.end.tolist(),
+    )
+    check = PlanCheck(files, tmp_path / "files")
+    check.check_remedies(tune, tmp_path)
+    assert check.counts["remedy holds"] and not check.failures
+
+
+def list_extensions(scenario):
+    run_config = build_run_config(scenario, payload_mode="virtual")
+    outcome = measure_replay(run_config, ReplayLimits()).outcome
+    links = range(len(scenario.plan.link_source))
+    return PassRequests(scenario, run_config.plan, [outcome], links).list_requests(EXTENSION_GROUP)
+
+
+def test_extension_stays_apart_from_the_next_pass_in_receive_time(tmp_path):
+    passes = [("mars", 1000, 1100, 300), ("mars", 1200, 1300, 299)]
+    files = make_station_files(passes, size=2_000_000, deadline=1150)
+    requests = list_extensions(load_scenario(files.write_files(tmp_path)))
+    expected = "extend the contact mars->earth (default) that ends at 18 min 20 s until 19 min 59 s"
+    assert expected in [line for item in requests for line in item.details]
+
+
+def test_ground_link_is_not_extended():
+    contacts = both_ways("a", "station", 100, 200) + both_ways("station", "b", 0, 2990)
+    flows = [make_flow("a", "b", start=500, lifetime=100)]
+    requests = list_extensions(make_scenario(contacts, flows, end=3000))
+    assert [item.description.split()[0] for item in requests] == ["a<->station"]
+
+
+def test_request_states_the_antenna_time_that_it_takes():
+    contacts = both_ways("a", "earth", 100, 200, 1e6, 0) + both_ways("b", "earth", 250, 400, 1e6, 0)
+    flows = [make_flow("a", "earth", size=20_000_000)]
+    scenario = make_scenario(contacts, flows, antennas={"earth": 1}, end=1000)
+    lines = list_request_lines(scenario, scenario.settings, list_extensions(scenario)[:1])
+    assert lines[-1].startswith("# b->earth loses 50 s of usable time")
+
+
+def test_added_time_keeps_the_contacts_that_only_the_first_plan_has():
+    early = both_ways("a", "b", 0, 100)
+    contacts = early + both_ways("a", "b", 1000, 1100, 8000)
+    scenario = make_scenario(contacts, plan_updates=[(300, early)], end=2000)
+    added = AddedContact(0, 1050 * SECOND, 1150 * SECOND, 0)
+    changed = change_scenario(scenario, Change("", added_contacts=(added,)))
+    first = changed.revisions[0].contacts
+    assert (first.end[:3] // SECOND).tolist() == [100, 1100, 1150]
+    assert first.rate[:3].tolist() == [1_000_000, 8000, 1_000_000]
+
+
+def test_search_for_candidates_counts_against_the_budget(tmp_path, monkeypatch):
+    run = create_run(tmp_path, build_run_config(make_deadline_scenario(), payload_mode="virtual"))
+    budgets = []
+    monkeypatch.setattr(replay, "list_candidate_changes", lambda *_: time.sleep(1))
+    monkeypatch.setattr(
+        replay,
+        "try_remedies",
+        lambda *arguments, **_: budgets.append(arguments[2]) or RemedyReport(None, None, []),
+    )
+    attribute_misses(run, 300)
+    find_remedies(run, 600)
+    assert budgets[0] <= 599 - attribute_misses(run, 300).seconds
 
 
 @pytest.mark.parametrize("seed", [7, 9, 11])

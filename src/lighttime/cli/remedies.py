@@ -1,5 +1,6 @@
 """The replays with which `report`, `explain` and `compare` test their advice."""
 
+import time
 from typing import TYPE_CHECKING, Annotated, Final
 
 import msgspec
@@ -33,11 +34,13 @@ def _replay_changes(run: "FinishedRun", seconds: float) -> "RemedyReport":
     from lighttime.analysis.trial.recorded import measure_run
     from lighttime.tuner.remedies.replay import list_candidate_changes, try_remedies
 
-    outcome = measure_run(run)
-    candidates = list_candidate_changes(run.run_config, outcome)
     typer.echo(
         f"Testing changes by replay, for at most {round(seconds, 1):g} s (--budget)...", err=True
     )
+    deadline = time.monotonic() + seconds
+    outcome = measure_run(run)
+    candidates = list_candidate_changes(run.run_config, outcome)
+    seconds = max(0, deadline - time.monotonic())
     report = try_remedies(run.run_config, candidates, seconds, measure_baseline=lambda: outcome)
     if report.error:
         typer.echo(f"warning: a replay failed with {report.error}", err=True)

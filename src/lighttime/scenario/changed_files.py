@@ -1,14 +1,18 @@
 """The files of a changed scenario: what the user gets, and what its replays load."""
 
 import tempfile
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import reduce
 from pathlib import Path
 from typing import Final
 
+import numpy as np
+
 from lighttime.plan.settings import Settings
+from lighttime.plan.units import describe_duration
 from lighttime.scenario.changes import Change, change_scenario, expand_assignments
+from lighttime.scenario.intervals import subtract_contacts
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.writer import format_scenario
@@ -24,6 +28,27 @@ def format_changed_scenario(
     return format_scenario(replace(changed, settings=settings), header)
 
 
+def _list_contact_remarks(scenario: Scenario, changes: Sequence[Change]) -> Iterator[str]:
+    """Yield how to apply the added contacts of `changes`, and the usable time that they take."""
+    plan = scenario.plan
+    if names := ", ".join(plan.nodes[node].name for node in scenario.time_reference):
+        yield f"Times hold at {names}, as in the planned contacts: arrivals are in receive time."
+    else:
+        yield "Times are transmit times. A receiver's are later by the light time."
+    if scenario.actual:
+        yield "Change the actual contacts in the same way, but not on links that follow the plan."
+    if scenario.revisions:
+        yield "Change the first plan and each update. Add only the time that a file lacks,"
+        yield "also where it does not have the contact that a line names."
+    changed = reduce(change_scenario, changes, scenario).plan.contacts
+    lost = subtract_contacts(plan.contacts, changed)
+    for link in np.unique(lost.link).tolist():
+        duration = describe_duration(int((lost.end - lost.start)[lost.link == link].sum()))
+        ends = plan.link_source.item(link), plan.link_destination.item(link)
+        hop = "->".join(plan.nodes[node].name for node in ends)
+        yield f"{hop} loses {duration} of usable time, because these contacts take its antenna."
+
+
 def list_request_lines(
     scenario: Scenario, settings: Settings, changes: Sequence[Change]
 ) -> list[str]:
@@ -32,9 +57,7 @@ def list_request_lines(
     lines = expand_assignments(settings, assignments)
     lines += [line for change in changes for line in change.details]
     if any(change.added_contacts for change in changes):
-        lines.append("# Times are transmit times. A receiver's are later by the light time.")
-        lines += ["# Change the actual contacts in the same way."] * bool(scenario.actual)
-        lines += ["# Change each plan update in the same way."] * bool(scenario.revisions)
+        lines += (f"# {text}" for text in _list_contact_remarks(scenario, changes))
     return lines
 
 

@@ -180,6 +180,10 @@ def _add_contacts(scenario: Scenario, contacts: list[AddedContact]) -> Scenario:
     """Added time has the planned and the actual values of its template."""
     planned, actual = scenario.plan.contacts, scenario.actual
     added = subtract_contacts(_tabulate_added_time(planned, contacts), planned)
+
+    def add_missing_time(table: ContactTable) -> ContactTable:
+        return overlay_contacts(table, subtract_contacts(added, table))
+
     if actual:
         templates = overlay_contacts(planned, replace(actual, acquisition_time=None))
         added_actual = subtract_contacts(_tabulate_added_time(templates, contacts), planned)
@@ -189,7 +193,7 @@ def _add_contacts(scenario: Scenario, contacts: list[AddedContact]) -> Scenario:
         plan=replace(scenario.plan, contacts=overlay_contacts(planned, added)),
         actual=actual,
         revisions=[
-            structs.replace(item, contacts=overlay_contacts(item.contacts, added))
+            structs.replace(item, contacts=add_missing_time(item.contacts))
             for item in scenario.revisions
         ],
     )

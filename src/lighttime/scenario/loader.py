@@ -474,6 +474,7 @@ class _ScenarioLoader:
         )
         # msgspec cannot encode the surrogates that stand for a path's undecodable bytes.
         directory_name = os.fsencode(self.directory.resolve().name).decode(errors="replace")
+        reference = planned.time_reference
         scenario = Scenario(
             name=self.table.name or directory_name,
             plan=plan,
@@ -486,6 +487,7 @@ class _ScenarioLoader:
             flow_locations=flow_locations,
             revisions=revisions,
             backlog_lines=backlog_lines,
+            time_reference=() if reference is None else tuple(reference.nonzero()[0].tolist()),
         )
         scenario = reduce_to_usable_time(scenario, self.table.acquisition_time)
         scenario = shift_scenario(scenario, start)

@@ -73,6 +73,7 @@ class ContactInputs(msgspec.Struct, frozen=True, eq=False):
     crashes: list[Crash]
     error_model: ErrorModel
     uncut: UncutContacts | None
+    time_reference: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -93,6 +94,8 @@ class Scenario:
     # The line of each submission of a backlog flow, by flow name.
     backlog_lines: dict[str, IntArray] = field(default_factory=dict)
     uncut: UncutContacts | None = None  # None without a `start` key
+    # The nodes at which the times of the planned contacts' file hold. `plan` has transmit times.
+    time_reference: tuple[int, ...] = ()
 
     @property
     def start(self) -> int:
@@ -100,7 +103,7 @@ class Scenario:
         return self.uncut.start if self.uncut else 0
 
     def get_contact_inputs(self) -> ContactInputs:
-        return ContactInputs(self.actual, self.faults, self.crashes, self.error_model, self.uncut)
+        return ContactInputs(*(getattr(self, name) for name in ContactInputs.__struct_fields__))
 
     def locate_flow(self, flow: Flow) -> str:
         """Return the prefix of a message about `flow`."""

@@ -206,6 +206,7 @@ class _Search:
         yield get_candidates().list_plan_changes(Failure.PLAN_UPDATE)
         yield get_candidates().list_full_sources()
         yield get_candidates().list_changed_settings()
+        replayer.check_budget()  # the bound cannot be interrupted, and only replays use it
         counts_lateness = bool(replayer.is_late[self._is_unattributed].any())
         self.bound = bound = get_candidates().compute_link_bound([*self._context], counts_lateness)
         is_overloaded = bound.max_load < 1 and bound.deliverable_bytes < bound.offered_bytes

@@ -194,7 +194,7 @@ def _describe_outages(run: FinishedRun, undos: Sequence[Undo]) -> Iterator[str]:
 def _describe_next_contact(
     classifier: FailureClassifier, undos: Sequence[Undo], bundle: MissedBundle
 ) -> Iterator[str]:
-    """State the hop's next pass after the last outage before `bundle` was due, if that ended one."""
+    """State the hop's next pass, if the last outage before `bundle` was due ended a pass."""
     due_time = classifier.get_due_time(bundle)
     if not (undos := [undo for undo in undos if undo.start <= due_time]):
         return

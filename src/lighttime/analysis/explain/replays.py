@@ -92,10 +92,15 @@ class Replayer:
             self._results[key] = self._replay_in_budget(undos)
         return self._results[key]
 
-    def _replay_in_budget(self, undos: tuple[Undo, ...]) -> ReplayResult:
-        start = time.monotonic()
-        if start + self._duration >= self._end_time or len(self._results) > _MAX_REPLAY_COUNT:
+    def check_budget(self) -> None:
+        """Raise `TimeoutError` unless another replay like the last one fits the budget."""
+        is_too_slow = time.monotonic() + self._duration >= self._end_time
+        if is_too_slow or len(self._results) > _MAX_REPLAY_COUNT:
             raise TimeoutError("the budget has no room for another replay")
+
+    def _replay_in_budget(self, undos: tuple[Undo, ...]) -> ReplayResult:
+        self.check_budget()
+        start = time.monotonic()
         scenario = build_counterfactual(self._run_config, undos)
         run_config = build_run_config(scenario, payload_mode="virtual")
         meter = _DeliveryMeter(run_config, self._offsets)

@@ -40,7 +40,7 @@ def _has_overlap(sorted_contacts: list[AddedContact], contact: AddedContact) -> 
 class PassRequests:
     """`plan` is that of `scenario`, resolved with the settings of `outcomes`.
 
-    Passes are those of the schedule, and texts have the times of the scenario's files.
+    Passes are those of the schedule, and texts have the times of the planned contacts' file.
     """
 
     def __init__(
@@ -49,7 +49,8 @@ class PassRequests:
         self._scenario, self._plan = scenario, plan
         self._list_pair_links = cache(partial(list_link_pair, plan))
         self._link_names = list_link_names(plan)
-        self._passes = passes = find_passes(plan.get_scheduled_plan().contacts)
+        self._contacts = plan.get_scheduled_plan().contacts
+        self._passes = passes = find_passes(self._contacts)
         is_first = np.diff(passes.link, prepend=-1) > 0
         self._previous_ends = np.where(is_first, 0, np.roll(passes.end, 1))
         self._next_starts = np.where(np.roll(is_first, -1), plan.end, np.roll(passes.start, -1))
@@ -91,7 +92,7 @@ class PassRequests:
                     is_nearer = new_ranks < ranks[rows].clip(max=_OTHER_TIME_RANK)
                     self._periods[rows[is_nearer]] = route.start, route.end
                     ranks[rows] = np.minimum(ranks[rows], new_ranks)
-        is_scheduled = passes.end - passes.start < self._plan.end
+        is_scheduled = passes.end - passes.start < self._plan.permanent_duration
         rows = np.flatnonzero((ranks < _UNRELATED_RANK) & is_scheduled)
         return [*rows[np.lexsort((rows * _GOLDEN_RATIO % 1, ranks[rows]))].tolist()]
 
@@ -108,26 +109,45 @@ class PassRequests:
     def _create_contacts(self, row: int, start: int, duration: int) -> list[AddedContact]:
         """Return the first part of that period in which the link of `row` has no pass, if any.
 
-        It never joins the next pass, which would then lose its own random outage.
+        It never joins the next pass, at either node, which would then lose its own random outage.
         """
         passes, end = self._passes, min(self._plan.end, start + duration)
         link, start = passes.link.item(row), max(0, start)
-        for other in self._find_rows(link, start, end + SECOND):
-            if passes.start[other] > start:
-                end = passes.start.item(other) - SECOND
+        template_time = passes.end.item(row) - 1
+        offset = self._get_file_offset(link, template_time)
+        for other in self._find_rows(link, start, end + offset + SECOND):
+            if (next_start := passes.start.item(other)) > start:
+                drift = max(0, offset - self._get_file_offset(link, next_start))
+                end = min(end, next_start - drift - SECOND)
                 break
             start = passes.end.item(other)
-        return [AddedContact(link, start, end, passes.end.item(row) - 1)] * (start < end)
+        return [AddedContact(link, start, end, template_time)] * (start < end)
 
-    def _describe_time(self, time: int) -> str:
+    def _get_file_offset(self, link: int, time: int) -> int:
+        """Return the delay of the contact at `time` if the plan's file has it in receive time."""
+        plan, contacts, reference = self._plan, self._contacts, self._scenario.time_reference
+        if plan.link_source[link] in reference or plan.link_destination[link] not in reference:
+            return 0
+        first, last = contacts.offsets[link : link + 2]
+        return contacts.delay.item(first + contacts.end[first:last].searchsorted(time, "right"))
+
+    def _describe_time(self, link: int, template_time: int, time: int) -> str:
+        """Return the transmit time `time` as the file has it for the contact at `template_time`."""
+        time += self._get_file_offset(link, template_time)
         plan = self._plan
         return describe_plan_time(plan, time + self._scenario.start * (not plan.has_epoch))
 
-    def _describe_pass(self, row: int, start: int) -> str:
-        plan, link = self._plan, self._passes.link[row]
+    def _describe_pass(self, row: int, template_time: int, start: int) -> str:
+        plan, link = self._plan, self._passes.link.item(row)
         nodes = sorted([plan.link_source.item(link), plan.link_destination.item(link)])
         names = "<->".join(plan.nodes[node].name for node in nodes)
-        return f"{names} at {self._describe_time(start)}"
+        return f"{names} at {self._describe_time(link, template_time, start)}"
+
+    def _describe_contact(self, contact: AddedContact) -> tuple[str, ...]:
+        """Return the link, the start and the end of `contact`, and the end of its template."""
+        link, start, end, template_time = contact
+        describe_time = partial(self._describe_time, link, template_time)
+        return self._link_names[link], *map(describe_time, (start, end, template_time + 1))
 
     def _extend_pass(self, row: int) -> Change:
         """Double the pass, or add more if that is shorter than a repair."""
@@ -151,11 +171,10 @@ class PassRequests:
             )
         ]
         details = (
-            f"extend the contact {self._link_names[item.link]} that ends at "
-            f"{self._describe_time(item.start)} until {self._describe_time(item.end)}"
-            for item in contacts
+            f"extend the contact {name} that ends at {old_end} until {new_end}"
+            for name, old_end, new_end, _ in map(self._describe_contact, contacts)
         )
-        text = f"{self._describe_pass(row, start)} by {format_duration(duration)}"
+        text = f"{self._describe_pass(row, start, start)} by {format_duration(duration)}"
         return Change(text, added_contacts=tuple(contacts), details=tuple(details))
 
     def _repeat_pass(self, row: int) -> Change:
@@ -180,12 +199,11 @@ class PassRequests:
             )
         ]
         details = (
-            f"add a contact {self._link_names[item.link]} from {self._describe_time(item.start)} "
-            f"to {self._describe_time(item.end)}, with the values of the one that ends at "
-            f"{self._describe_time(item.template_time + 1)}"
-            for item in contacts
+            f"add a contact {name} from {new_start} to {new_end}, with the values of the one that "
+            f"ends at {template_end}"
+            for name, new_start, new_end, template_end in map(self._describe_contact, contacts)
         )
-        text = f"{self._describe_pass(row, time)} for {format_duration(duration)}"
+        text = f"{self._describe_pass(row, end - 1, time)} for {format_duration(duration)}"
         return Change(text, added_contacts=tuple(contacts), details=tuple(details))
 
     def _can_move_fault(self, contact: AddedContact) -> bool:

@@ -8,7 +8,7 @@ from dataclasses import replace
 from typing import Final, NamedTuple
 
 from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.ranking import compute_miss_score
+from lighttime.analysis.trial.ranking import Comparison, compute_miss_score
 from lighttime.plan.model import Plan
 from lighttime.scenario.changes import Attempt, Change, RemedyReport, change_settings
 from lighttime.scenario.intervals import overlay_contacts
@@ -140,6 +140,14 @@ class _AdviceSearch:
         best = experiment.select_best_combination()
         if self.is_cured:  # even if its gain over another result is small
             best = next(filter(self.is_on_time, sorted(experiment.results, key=len)))
+        elif best in (results := experiment.results) and not results[best][0].is_complete:
+            complete = (  # likewise
+                changes
+                for changes in sorted(results, key=len)
+                if results[changes][0].is_complete
+                and not Comparison(results[best], results[changes]).delivers_less
+            )
+            best = next(complete, best)
         return reduce_remedy(best, can_replace)
 
 
