@@ -1,4 +1,5 @@
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 
@@ -253,8 +254,8 @@ def test_overload_is_not_a_short_contact(tmp_path, algorithm, faults):
         contacts, flows, faults=faults, settings=settings, payload_mode="virtual"
     )
     sizes = sum_sizes_by_title(create_run(tmp_path, run_config))
-    assert max(sizes, key=sizes.get) == "Insufficient contact capacity on a->b"
-    assert sizes["Short contact on a->b"] <= 70_000 * len(faults)  # 25 kB can complete one bundle
+    assert sizes.pop("Insufficient contact capacity on a->b") == 6_860_000  # lost by any router
+    assert set(sizes) <= {f"Routing by {algorithm}"} - {"Routing by balanced"}
 
 
 def test_downtime_that_strands_a_repair_is_the_cause(tmp_path):
@@ -337,11 +338,18 @@ def sum_sizes_by_title(run):
 
 def test_short_contact_is_blamed_for_no_more_than_its_outage_removed(tmp_path):
     scenario = load_scenario(Path(__file__).parents[2] / "examples" / "relay")
-    run = create_run(tmp_path, build_run_config(scenario, load=6, payload_mode="virtual"))
+    options = {"load": 6, "payload_mode": "virtual"}
+    run = create_run(tmp_path / "a", build_run_config(scenario, **options))
     sizes = sum_sizes_by_title(run)
     # The outage removes 105 MB, of which headers take 1.4%.
     assert sizes.pop("Short contact on rover->orbiter") == pytest.approx(103.5e6, rel=0.005)
     assert sizes.most_common(1)[0][0] == "Insufficient contact capacity on rover->orbiter"
+    unfaulted = replace(scenario, faults=[], crashes=[])
+    summary = create_run(tmp_path / "b", build_run_config(unfaulted, **options)).summary
+    expected = summary.bytes.offered - summary.bytes.delivered
+    sizes.pop("orbiter was down", 0)
+    assert sizes.total() == expected
+    assert sizes["Insufficient contact capacity on rover->orbiter"] > 0.99 * expected
 
 
 @pytest.mark.parametrize(

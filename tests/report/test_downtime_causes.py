@@ -14,11 +14,14 @@ TWO_PASSES = [*both_ways("a", "b", 0, 500, 64_000, 1), *both_ways("a", "b", 1050
 
 
 def measure_causes(directory, contacts, flows, **options):
-    """Return the undelivered bytes by the title of their cause."""
+    """Return the undelivered bytes by the title of their cause, whether it is joint or not."""
     run = create_run(directory, make_run_config(contacts, flows, end=4000, **options))
     sizes = Counter()
     for finding in list_findings(run, 9, 600):
-        sizes[finding.advice.title] += finding.sizes.total()
+        sizes[finding.advice.title.partition(" (jointly")[0]] += finding.sizes.total()
+    for finding in list_findings(run, 9, 0):  # no bound shows a fault or a lack of capacity here
+        title = finding.advice.title
+        assert not finding.example or title.startswith(("Facts only", "Lifetime shorter"))
     return sizes
 
 
@@ -79,13 +82,17 @@ def test_segment_loss_that_ends_within_the_pass_is_not_blamed_on_capacity(tmp_pa
     assert sizes.total() > 0 == sizes["Insufficient contact capacity on a->b"]
 
 
-def test_downtime_is_not_named_if_a_full_relay_loses_as_much_without_it(tmp_path):
+def test_downtime_is_only_a_joint_cause_if_a_full_relay_loses_as_much_without_it(tmp_path):
     contacts = [*both_ways("a", "r", 290, 339, 5e5, 1), *both_ways("r", "b", 0, 500, 64_000, 30)]
     flows = [STEADY_FLOW | {"start": 139, "interval": 1, "lifetime": 800}]
     options = {"storage": {"r": 500_000}}
     baseline = measure_causes(tmp_path / "baseline", contacts, flows, **options)
-    sizes = measure_causes(tmp_path / "crash", contacts, flows, crashes=[("r", 306, 30)], **options)
-    assert sizes["r was down"] <= sizes.total() - baseline.total() + 100_000
+    run_config = make_run_config(contacts, flows, end=4000, crashes=[("r", 306, 30)], **options)
+    findings = list_findings(create_run(tmp_path / "crash", run_config), 9, 600)
+    assert sum(finding.sizes.total() for finding in findings) == baseline.total()
+    (advice,) = (item.advice for item in findings if item.advice.title.startswith("r was down"))
+    assert advice.title == "r was down (jointly with: Relay overflow at r)"
+    assert advice.evidence[-1] == "Without those other changes, it recovers 0 B."
 
 
 def test_brief_crash_before_a_full_relay_is_blamed_for_no_more_than_it_removed(tmp_path):

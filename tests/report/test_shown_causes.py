@@ -67,6 +67,11 @@ def test_faults_in_series_are_one_joint_cause(tmp_path):
     assert cause.evidence[-1] == "Without those other changes, it recovers 0 B."
 
 
+def test_loss_behind_a_downtime_is_a_joint_cause(tmp_path):
+    cause = find_only_cause(create_relay_run(tmp_path, faults=[make_fault("a", "r", loss=1.0)]))
+    assert cause.title == "Segment loss on a->r (jointly with: r was down)"
+
+
 def test_outage_is_not_the_cause_if_a_later_hop_loses_as_much(tmp_path):
     run = create_relay_run(tmp_path, 800, crashes=[], faults=[make_fault("a", "r", 100, 200)])
     expected = "Insufficient contact capacity on r->b (jointly with: Lost contact on a->r)"
