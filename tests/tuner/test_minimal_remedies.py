@@ -240,6 +240,15 @@ def test_best_advice_delivers_everything_even_if_the_last_bundle_is_a_small_gain
     assert report.best_settings.undelivered_bytes == 0
 
 
+def test_submissions_that_expire_in_a_lost_pass_are_proved_impossible(tune):
+    contacts = [row for start in (400, 900, 1400) for row in both_ways("a", "b", start, start + 50)]
+    flows = [make_flow("a", "b", count=14, interval=100, lifetime=600)]
+    faults = [make_fault("a", "b", 900, 950)]
+    diagnosis = tune(make_scenario(contacts, flows, faults=faults)).diagnosis
+    assert diagnosis.is_proved_impossible
+    assert diagnosis.bound_bytes == diagnosis.delivered_bytes == 10_000
+
+
 def make_station_files(passes, **flow):
     """The times of `passes`, as (node, start, end, delay), hold at `earth`."""
     files = PlanFiles({"end": 9000, "files.time_reference": "earth"})

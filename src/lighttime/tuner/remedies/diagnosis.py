@@ -19,6 +19,7 @@ from lighttime.scenario.intervals import select_rows
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_plan
 from lighttime.solvers.capacity import CapacityBound, compute_submission_bound, describe_bottleneck
+from lighttime.solvers.path_bound import compute_path_bound
 from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.plan_changes import (
     LIFETIME_GROUP,
@@ -58,6 +59,15 @@ def prove_impossible(plan: Plan, settings: Settings) -> CapacityBound | None:
     return bound if bound.deliverable_bytes < bound.offered_bytes else None
 
 
+def _prove_sample_impossible(plan: Plan, settings: Settings) -> CapacityBound | None:
+    """Also try the slower bound of `check` and `report`, which counts each expiry."""
+    proof = prove_impossible(plan, settings)
+    if proof or any(flow.green_size for flow in plan.flows):
+        return proof
+    bound = compute_path_bound(resolve_plan(plan, settings), settings)
+    return bound if bound.deliverable_bytes < bound.offered_bytes else None
+
+
 def describe_best_case(model: SampleModel) -> str:
     """Return the scope of a proof for `model.build_best_plan()`."""
     return "with the measured values, " * model.has_corrections() + "even without outages"
@@ -81,7 +91,8 @@ def _describe_use(plan: Plan, actual: ContactTable, outcome: Outcome) -> Diagnos
     names = [f"{plan.nodes[node].name} storage" for node in nodes]
     names += [describe_links(plan, links)] * bool(links)
     lines = [
-        "Not found: no settings tried deliver everything on time, but no bound rules it out.",
+        "Not found: no settings tried deliver everything on time. The capacity bound, which "
+        "ignores deadlines, does not rule it out.",
         f"Most heavily used: {join_names(names) or 'nothing was transmitted'}.",
     ]
     if outcome.partial_count:
@@ -188,7 +199,7 @@ def diagnose_misses(
         subject = f"Without {sample.stress.description}, the scenario"
     sample_plan = _build_sample_plan(model, Trial(settings, sample))
     if not proof and not outcome.is_complete:
-        proof = prove_impossible(sample_plan, settings)
+        proof = _prove_sample_impossible(sample_plan, settings)
         scope = "with the scripted or measured outages and link values"
         if sample.stress:
             scope = f"in the scenario itself without {sample.stress.description}"
