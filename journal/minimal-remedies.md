@@ -38,6 +38,14 @@ Tests on plans from orbital geometry showed that a verified remedy could be usel
   candidates are the costly ones. A limit of ten times the parts, plus ten, ends it after 196 replays.
   The cost: `tune` no longer offers the 392 changes that did pass validation.
 
+- Requests in transmit times moved each downlink of an Earth-received schedule by a light time. A scenario and a run now keep the planned
+  contacts' time reference. With it, the hand-edited files of five Mars plans gave the advice's result, and four its digest: with a plan update,
+  an error model, an as-flown log and a later start.
+- An added pass could overlap a contact that only the first plan has, and replaced its values. Each file now gets only the time that it lacks.
+- The 2% threshold made "Best" a lifetime that left 8 of 107 bundles undelivered, beside a replayed one that left none.
+- Measuring the run and listing passes took 12 s on 200 nodes, outside the budget. With `--budget 60s`, that report now takes 68 s, and 8 s with 0.
+- `tune` said that no bound applied where `report` showed 88 kB without a route in time. Its diagnosis now tries that bound too, which costs about 3 s.
+
 ## Results
 
 Wall times on three cores of a heavily loaded machine, with the same compiled emulator. Ranges are of three alternating runs; the others

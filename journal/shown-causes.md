@@ -70,12 +70,22 @@ compiled, on a loaded machine. With `--budget 0`, the findings of a 200-node run
 - **Each direction of a track as its own cause.** That gave a second finding of 64 kB for the same outage.
 - **"Jointly with" whenever other changes remained.** If the budget had ended before the replay alone, that was false.
 
+- **The attributed bytes as the replay's gain.** On a ten-node Mars plan with two small relays, "a replay with unlimited storage
+  at the second recovers 94.5 MB" was false: by hand, it recovered 492 of 506 MB, and the first relay had been credited with most
+  of that. The evidence now has the replay's totals whenever they differ.
+- **Halving a cause's outages.** The halves were the two directions, and stopped at the first failure, so a harmless outage between
+  two costly ones was named. Periods are now dropped breadth-first, with at most 12 failed replays per cause.
+- **"No replayed change recovers them."** Products of several megabytes do not sum to a gain exactly, which left 3% of a loss
+  without a cause although a replay delivered it. The reason now says what holds, and the stages end once nothing is missed.
+
 ## Costs and limits
 
 - Without replays there are only facts, even where the old guess was right: large runs, `--budget 0` and clients' bundles.
   The replays are sequential, so a run that takes 10 s gets about six.
 - A replay shows that a change helps, but not how. The one file of the 24-node plan is lost to the reserved schedule, which no
   setting disables. It is attributed to two stores off its path, whose budgets change that schedule.
+- The bound cannot be interrupted. It took 3.2 s on a ten-node week and 0.8 s on 200 nodes, starts only if another replay fits, and is
+  deducted from the advice's budget.
 - A result holds for one seed. With segment loss, a small gain can be a shifted loss.
 - If the bound admits the load and no tested change helps, as when headers take the last 3%, no cause is stated.
 
