@@ -27,7 +27,6 @@ from lighttime.plan.submissions import SubmissionIndex
 from lighttime.plan.units import format_duration, format_size
 from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.scenario.routing_choices import list_router_options
 from lighttime.solvers.capacity import CapacityBound
 from lighttime.solvers.path_bound import compute_path_bound
 
@@ -237,10 +236,7 @@ class Candidates:
         whole_size = max(plan.flows[stream].max_size for stream in np.unique(self._ranges.stream))
         small_size = min(whole_size, max_size) // _FRAGMENT_DIVISOR
         whole, small = ((f"max_bundle_size={format_size(n)}",) for n in (whole_size, small_size))
-        routing = self._settings.routing
-        options = [*list_router_options(routing)]
-        options += [("algorithm", name) for name in _OTHER_ROUTERS if name != routing.algorithm]
-        routers = ((f"routing.{name}={value}",) for name, value in options)
+        routers = ((f"routing.algorithm={name}",) for name in _OTHER_ROUTERS)
         undos = build_undos(deadlines, whole * (whole_size > max_size), *routers)
         undos += [
             Undo(Diagnosis(Failure.LINK_CHOICE, node, plan.link_destination.item(link)), (link,))

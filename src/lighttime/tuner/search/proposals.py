@@ -20,7 +20,6 @@ from lighttime.plan.units import format_size
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.scenario.routing_choices import list_router_options
 from lighttime.solvers.derived import compute_mean_bundle_size
 from lighttime.solvers.derived_hops import HOP_REASONS, derive_hop_values, round_up_significant
 from lighttime.solvers.derived_profiles import HopProfile, build_hop_profiles
@@ -199,8 +198,6 @@ def list_delivery_changes(
     hops: HopClasses, settings: Settings, outcomes: list[Outcome]
 ) -> Iterator[Change]:
     """Yield the changes that only a gain in delivery justifies. `outcomes` have `settings`."""
-    for name, value in list_router_options(settings.routing):
-        yield Change(f"Route with another {name}", (f"routing.{name}={value}",), name)
     if settings.routing.algorithm != "sabr":
         reason = "Route by earliest arrival within each contact's volume"
         yield Change(reason, ("routing.algorithm=sabr",), "algorithm")
