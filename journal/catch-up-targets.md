@@ -40,3 +40,4 @@ other replica is lost before the next commits.
 
 The oracle's first version took any write of confirmed frames on the restored host for a catch-up, including the seeding of a new mirror.
 It reported 4 of 2,500 schedules, in which the only evidence was on an unreachable or restored host.
+The second reported 2 of 12,000, in which a listed copy of the other replica's host was outdated too, which is the stated limit.

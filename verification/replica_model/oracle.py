@@ -89,6 +89,7 @@ class Oracle:
             self._recipients[operation].add(machine)
             if machine in self._replaced_machines:
                 self._rolled_back.add(operation)
+                self._restored_voters[operation].add(machine)
 
     def record_vote(self, voter: Voter) -> None:
         for fact in self._list_facts(voter):
