@@ -9,6 +9,7 @@ from typing import Annotated
 
 import typer
 
+from lighttime.cluster.local.log_handler import LogHandler
 from lighttime.cluster.local.process_lock import ProcessLock
 from lighttime.cluster.local.resources import raise_soft_limits
 from lighttime.cluster.local.stack_dumps import enable_stack_dumps
@@ -86,7 +87,9 @@ def host_command(
     print(f"Listening on {numeric_address} port {port}; runs are in {directory}", flush=True)
     if detach:
         _detach_process(directory / "daemon.log")
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    logging.basicConfig(
+        level=logging.INFO, format="%(asctime)s %(message)s", handlers=[LogHandler()]
+    )
     raise_soft_limits()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     daemon = HostDaemon(listener, directory, key, "lighttime.tuner.trials.remote_worker")

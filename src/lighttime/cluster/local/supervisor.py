@@ -30,6 +30,7 @@ from lighttime.cluster.local.host_state import (
     compute_initial_elapsed_time,
 )
 from lighttime.cluster.local.local_host import LocalHost
+from lighttime.cluster.local.log_handler import LogHandler
 from lighttime.cluster.local.parallel_fork import fork_processes
 from lighttime.cluster.local.process_lock import (
     ProcessLock,
@@ -375,7 +376,7 @@ def _supervise_directory(state: HostState, path: Path, key: bytes | None) -> Non
     os.set_blocking(2, False)  # if the log cannot be created, output goes to an unread pipe
     _redirect_output(state.supervisor_log_path)
     faulthandler.enable()
-    handler = logging.StreamHandler()
+    handler = LogHandler()
     handler.setFormatter(_LogFormatter("%(asctime)s pid %(process)d: %(message)s"))
     logging.basicConfig(handlers=[handler])
     is_over = True
