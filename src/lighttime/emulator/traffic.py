@@ -119,7 +119,7 @@ class FlowSource(Timer):
             and flow.destination.node != flow.source.node
             and not _needs_submission_order(agent, flow)
         )
-        self._max_deferral: int = flow.min_lifetime // MIN_SLACK_PERIODS
+        self._max_deferral: int = min(flow.min_lifetime, flow.min_deadline) // MIN_SLACK_PERIODS
         self._total_count: int = flow.count_submissions(agent.context.plan.end)
         self._recorded_count = agent.journal.get_counter(self._cursor_name)
         self._decided_count = self._recorded_count

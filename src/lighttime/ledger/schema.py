@@ -114,6 +114,7 @@ QUEUED_EXCHANGE: Final = 12  # under a claim on storage, whatever the route
 # A ROUTE record with this reason adds `peer` to the next hops of an expedited class queue. A QUEUE
 # record with it names the bundles that `peer` takes, and that have waited for it since then.
 QUEUED_ADDITIONAL_HOP: Final = 13
+QUEUED_LATE: Final = 14  # it cannot meet its deadline, and is routed by its expiry
 
 RELEASED_CUSTODY: Final = 0  # `peer` signalled `custody_id`, a transfer of depth `depth`
 RELEASED_DELIVERED: Final = 1  # after DELIVER, or after REPORT for an expiry report

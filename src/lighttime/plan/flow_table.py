@@ -27,6 +27,14 @@ def _index_parts(flows: list[Flow]) -> PartIndex:
     return index
 
 
+def _has_early_deadline(flow: Flow) -> bool:
+    """Return whether the deadline of any submission precedes its expiry."""
+    rows = flow.submissions
+    deadlines = flow.deadline if rows is None or rows.deadlines is None else rows.deadlines
+    lifetimes = flow.lifetime if rows is None or rows.lifetimes is None else rows.lifetimes
+    return bool(np.any(deadlines < lifetimes))
+
+
 class FlowTable:
     def __init__(self, flows: list[Flow]) -> None:
         self.flows = flows
@@ -35,6 +43,9 @@ class FlowTable:
         self.priorities: IntArray = np.array([flow.priority for flow in flows], np.int64)
         self.max_sizes: IntArray = np.array([flow.max_size for flow in flows], np.int64)
         self.parts = _index_parts(flows)
+        self.deadline_streams = {
+            stream for stream, flow in enumerate(flows) if _has_early_deadline(flow)
+        }
 
     def list_source_flows(self, source: int) -> list[int]:
         """Return the indexes of the flows that start at the node `source`."""

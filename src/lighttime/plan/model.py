@@ -130,6 +130,12 @@ class Flow(msgspec.Struct, frozen=True):
             return int(self.submissions.lifetimes.min(initial=self.lifetime))
         return self.lifetime
 
+    @property
+    def min_deadline(self) -> int:
+        if self.submissions and self.submissions.deadlines is not None:
+            return int(self.submissions.deadlines.min(initial=self.deadline))
+        return self.deadline
+
     def count_submissions(self, before: int) -> int:
         """Return the number of submissions at instants earlier than `before`."""
         if self.submissions:

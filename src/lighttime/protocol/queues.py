@@ -146,7 +146,7 @@ class RangeQueue(RangeOwner):
         return size
 
     def split_at_expiry(self, expiry: int) -> None:
-        """In a queue by expiry, split the ranges that have bundles on both sides of `expiry`."""
+        """In a queue by due time, split the ranges that have bundles on both sides of `expiry`."""
         crossing: list[BundleRange] = []
         remaining_count = _MAX_SCAN_LENGTH
         chunk_index = min(self._count_chunks_below(expiry), len(self._chunks) - 1)
@@ -154,14 +154,27 @@ class RangeQueue(RangeOwner):
             chunk = self._chunks[chunk_index]
             index = chunk.count_below(expiry) - 1
             while index >= 0 and remaining_count:
-                if chunk.ranges[index].get_last_expiry() >= expiry > chunk.ranges[index].expiry:
-                    crossing.append(chunk.ranges[index])
+                found = chunk.ranges[index]
+                if found.get_last_expiry() >= expiry + found.lead_time > found.expiry:
+                    crossing.append(found)
                 else:
                     remaining_count -= 1
                 index -= 1
             chunk_index -= 1
         for bundle_range in reversed(crossing):
-            bundle_range.split(bundle_range.holding.find_first_alive(expiry) - bundle_range.first)
+            sequence = bundle_range.holding.find_first_alive(expiry + bundle_range.lead_time)
+            bundle_range.split(sequence - bundle_range.first)
+
+    def list_between(self, first_key: int, last_key: int) -> list[BundleRange]:
+        """Return the ranges whose key is at least `first_key` and at most `last_key`."""
+        ranges: list[BundleRange] = []
+        for index in range(self._count_chunks_below(first_key), len(self._chunks)):
+            chunk = self._chunks[index]
+            end = chunk.count_below(last_key + 1)
+            ranges += chunk.ranges[chunk.count_below(first_key) : end]
+            if end < len(chunk.ranges):
+                break
+        return ranges
 
     def list_ranges(self) -> list[BundleRange]:
         return [bundle_range for chunk in self._chunks for bundle_range in chunk.ranges]

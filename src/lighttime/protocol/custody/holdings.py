@@ -105,6 +105,8 @@ class BundleRange:
         self.depth = depth
         self.previous_hop = previous_hop
         self.expiry = holding.get_expiry(first)
+        # While `balanced` plans for the deadline: how long that precedes the expiry. Otherwise 0.
+        self.lead_time = 0
         self.gaps: tuple[int, ...] = NO_GAPS
         self.encoded_size = holding.encoded_size  # per bundle; with a table, an upper bound
         self.attempt = 0
@@ -146,6 +148,7 @@ class BundleRange:
         tail = BundleRange(
             self.holding, self.first + count, self.count - count, self.depth, self.previous_hop
         )
+        tail.lead_time = self.lead_time
         tail.gaps = self.gaps
         tail.encoded_size = self.encoded_size
         tail.attempt = self.attempt
@@ -175,7 +178,7 @@ class BundleRange:
             and previous.previous_hop == self.previous_hop
             and previous.is_recovered == self.is_recovered
             and previous.full_peer == self.full_peer
-            and not (previous.attempt or self.attempt)
+            and not (previous.attempt or self.attempt or previous.lead_time or self.lead_time)
         ):
             return previous
         return None
@@ -205,6 +208,10 @@ class BundleRange:
     def get_first_expiry(self) -> int:
         """Return the earliest expiry, which is less than `expiry` only for a placeholder."""
         return self.expiry - self.holding.expiry_spread
+
+    def get_due_time(self) -> int:
+        """Return when the first bundle should arrive: its deadline or else its expiry."""
+        return self.expiry - self.lead_time
 
     def get_last_expiry(self) -> int:
         if self.count == 1:

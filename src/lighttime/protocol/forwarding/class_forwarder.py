@@ -12,6 +12,7 @@ from lighttime.ledger.schema import (
     HELD_NO_ROUTE,
     QUEUED_ADDITIONAL_HOP,
     QUEUED_CONTACT_ENDED,
+    QUEUED_LATE,
     QUEUED_NEIGHBOR_FULL,
     QUEUED_NEIGHBOR_SILENT,
     QUEUED_NEW,
@@ -25,6 +26,7 @@ from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.delivery import Delivery
+from lighttime.protocol.forwarding.deadlines import DeadlineTable
 from lighttime.protocol.forwarding.forwarder import Forwarder, get_routing_order, record_queueing
 from lighttime.protocol.forwarding.hop_queue import Assignment, HopQueue
 from lighttime.protocol.forwarding.planned_queue import (
@@ -83,13 +85,14 @@ class ClassForwarder(Forwarder):
         self._deferred = RangeList(STATE_NO_ROUTE, -1)
         self._deferral_end = NEVER
         self._damper = LoopDamper()
+        self._deadlines = DeadlineTable(routing.plan)
         self._estimates: dict[tuple[int, int, int], RouteEstimate] = {}
 
     def submit_received(self, ranges: list[BundleRange], reason: int) -> None:
         """Defer the searches that can wait, so that all nodes search in the same instants."""
         now = self.context.now
         time = round_up(now, self._period)
-        for bundle_range in ranges:
+        for bundle_range in self._set_lead_times(ranges):
             if time > now and self._can_defer(bundle_range, time):
                 bundle_range.move_to(self._deferred)
                 self._deferral_end = time
@@ -106,10 +109,14 @@ class ClassForwarder(Forwarder):
             if schedule.returning:
                 ranges, schedule.returning = schedule.returning, []
                 self._add_ranges(ranges, QUEUED_RETRY, True)
+            if schedule.late.size:
+                self._add_ranges(schedule.late.list_ranges(), QUEUED_LATE, False)
             super().drain_work()
             while self._blocked:
                 self._bypass_outage(self._blocked.pop())
-            if schedule.get_next_deadline() > context.now and not schedule.returning:
+            if schedule.get_next_deadline() > context.now and not (
+                schedule.returning or schedule.late.size
+            ):
                 break
             self._plan_due_queues()
             self._record_unroutable()
@@ -187,12 +194,42 @@ class ClassForwarder(Forwarder):
         router.clock = self.context
         self._deferral_end = 0
         self._estimates.clear()
+        self._retry_deadlines()
+
+    def _retry_deadlines(self) -> None:
+        """Route the bundles again that have fallen back to their expiry before their deadline."""
+        if self._deadlines.is_empty:
+            return
+        for queue in self._queues.values():
+            if queue.size and not queue.get_head().lead_time:
+                for bundle_range in queue.list_ranges():
+                    if self._deadlines.find_lead_time(self.context.now, bundle_range):
+                        self.submit_range(bundle_range, QUEUED_RETRY)
+
+    def _set_lead_times(self, ranges: list[BundleRange]) -> list[BundleRange]:
+        """Look up the deadlines of `ranges`, which have no owner, and return their parts."""
+        deadlines = self._deadlines
+        if deadlines.is_empty:
+            return ranges
+        expanded = RangeList(STATE_NO_ROUTE, -1)
+        for bundle_range in ranges:
+            bundle_range.move_to(expanded)
+        for bundle_range in ranges:
+            if bundle_range.owner is expanded and deadlines.has_stream(bundle_range.holding.stream):
+                bundle_range.holding.expand_ranges()
+        parts: list[BundleRange] = []
+        for bundle_range in expanded.list_ranges():
+            bundle_range.move_to(None)
+            for part in deadlines.split_range(bundle_range):
+                part.lead_time = deadlines.find_lead_time(self.context.now, part)
+                parts.append(part)
+        return parts
 
     def _route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
         context = self.context
         if self._balanced.reservations and not self.outages.has_remote(context.now, context.node):
             ranges = self._bind_reserved(ranges, reason)
-        self._add_ranges(ranges, reason, False)
+        self._add_ranges(self._set_lead_times(ranges), reason, False)
 
     def _bind_reserved(self, ranges: list[BundleRange], reason: int) -> list[BundleRange]:
         """Queue or hold the bundles that can follow their reservations, and return the others."""
@@ -235,8 +272,9 @@ class ClassForwarder(Forwarder):
         returning: list[BundleRange] = []
         for bundle_range, count, queue in arrivals:
             queue.is_recorded = queue.size > 0
-            is_unroutable = bundle_range.owner is self._unroutable and bundle_range.count == count
-            if is_unroutable or not queue.planned:
+            owner = bundle_range.owner
+            has_left = owner is self._unroutable or owner is self._schedule.late
+            if (has_left and bundle_range.count == count) or not queue.planned:
                 continue
             first = queue.planned[0]
             is_whole = bundle_range.owner is queue and bundle_range.count == count
@@ -269,6 +307,9 @@ class ClassForwarder(Forwarder):
         variant = self._balanced.policies.get_index(holding.header) * (len(capacities) + 1)
         if holding.charge > capacities[0]:
             variant += bisect_left(capacities, holding.charge)
+        if bundle_range.lead_time:  # relative deadlines within a factor of two
+            deadline = holding.first_expiry - holding.header.origin - bundle_range.lead_time
+            variant |= (deadline.bit_length() + 1) << 16
         return key | variant << 40
 
     def _get_queue(self, bundle_range: BundleRange, is_returning: bool) -> PlannedQueue:
@@ -300,7 +341,7 @@ class ClassForwarder(Forwarder):
         arrival = max(time, queue.planned[0].arrival)
         return (
             time <= queue.flush_deadline
-            and arrival + self._min_slack < bundle_range.expiry
+            and arrival + self._min_slack < bundle_range.get_due_time()
             and self._deferred.size + bundle_range.get_size()
             <= min(_MAX_DEFERRED_SIZE, self._custodian.budget.get_free_size() // 8)
         )
@@ -335,7 +376,7 @@ class ClassForwarder(Forwarder):
             return
         last = queue.planned[-1]
         flush_time = self._find_flush_time(
-            queue, queue.flush_deadline, bundle_range.expiry - last.arrival
+            queue, queue.flush_deadline, bundle_range.get_due_time() - last.arrival
         )
         if was_empty:
             queue.state = STATE_QUEUED
@@ -422,6 +463,9 @@ class ClassForwarder(Forwarder):
                 self._note_lost_route(bundle_range, previous_peer)
             self._schedule.unroutable.append(bundle_range)
             bundle_range.move_to(self._unroutable)
+        for bundle_range in plan.late:
+            bundle_range.lead_time = 0
+            bundle_range.move_to(self._schedule.late)
         assignments = [
             RouteAssignment(queue, self.get_hop(allocation.route.next_hop), allocation)
             for allocation in plan.allocations

@@ -4,10 +4,10 @@ from __future__ import annotations
 
 from typing import Final
 
-from lighttime.ledger.schema import QUEUED_ADDITIONAL_HOP, QUEUED_RETRY
+from lighttime.ledger.schema import QUEUED_ADDITIONAL_HOP, QUEUED_RETRY, STATE_NO_ROUTE
 from lighttime.plan.constants import EXPEDITED, HOUR, NEVER, SECOND
 from lighttime.plan.cursor import compute_airtime
-from lighttime.protocol.custody.holdings import BundleRange, Holding
+from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
 from lighttime.protocol.forwarding.forwarder import record_queueing
 from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
 from lighttime.protocol.ltp.radio import Radio
@@ -27,6 +27,7 @@ _FREE_SEARCH_COUNT: Final = 4
 # Nor does displacement for half of the route's wait for its first hop, up to 1/n of its slack.
 _DISPLACEMENT_SLACK_DIVISOR: Final = 16
 _MAX_ROUTE_AGE: Final = HOUR  # released bookings can make another route cheaper
+_LATE_DELAY_DIVISOR: Final = 8  # a late bundle awaits a plan for at most 1/n of its lead time
 _COPY_RETRY_TIME: Final = 10 * SECOND  # between plans while a second copy awaits a booking
 
 
@@ -44,6 +45,7 @@ class PlanSchedule(Scheduler):
     def __init__(self, now: int) -> None:
         super().__init__(now)
         self.returning: list[BundleRange] = []  # their route leads through `revisited`
+        self.late = RangeList(STATE_NO_ROUTE, -1)  # they cannot meet their deadline
         self.unroutable: list[BundleRange] = []  # whose ledger record is due
         self.emptied: list[int] = []  # the keys of empty queues that still have bookings
 
@@ -54,7 +56,7 @@ class PlanSchedule(Scheduler):
 
 
 class PlannedQueue(ClassQueue):
-    """The bundles of one class, by expiry.
+    """The bundles of one class, by due time.
 
     Those whose route would lead through a node that they have `visited` have a queue of their own.
     """
@@ -94,7 +96,7 @@ class PlannedQueue(ClassQueue):
         self._review = _Review(key)
 
     def get_key(self, bundle_range: BundleRange) -> int:
-        return bundle_range.get_first_expiry()
+        return bundle_range.get_first_expiry() - bundle_range.lead_time
 
     def add_size(self, size: int) -> None:
         super().add_size(size)
@@ -179,6 +181,10 @@ class PlannedQueue(ClassQueue):
             head_limit = self.get_head().queue_key - first.route.latency - self.min_slack
             if head_limit > self.planning_time:
                 time = min(time, max(head_limit, self.planning_time + _CONNECTION_MARGIN))
+        head = self.get_head()
+        if head.lead_time:  # once it is late, links skip it until a plan moves it to another class
+            delay = min(_CONNECTION_MARGIN, head.lead_time // _LATE_DELAY_DIVISOR)
+            time = min(time, max(head.queue_key - first.route.latency, self.planning_time + delay))
         return max(time, self.planning_time + SECOND)
 
     def schedule_review(self) -> None:
@@ -301,16 +307,16 @@ class RouteAssignment(Assignment):
         expiry = max(bundle_range.queue_key, allocation.min_expiry)
         key = expiry - allocation.route.latency
         if expiry < allocation.fallback_arrival:
-            key = min(key, allocation.departure_limit)
+            key = min(key, allocation.get_last_departure(bundle_range))
         return key + NEVER if allocation.is_excess else key
 
     def get_hop_deadline(self, bundle_range: BundleRange) -> int:
         route = self.allocation.route
-        return bundle_range.expiry - (route.latency - route.hops[0].latency)
+        return bundle_range.get_due_time() - (route.latency - route.hops[0].latency)
 
     def measure_slack(self, now: int, bundle_range: BundleRange) -> int:
         route = self.allocation.route
-        slack = bundle_range.expiry - max(route.arrival, now + route.latency)
+        slack = bundle_range.get_due_time() - max(route.arrival, now + route.latency)
         if self._connection_limit < 0:
             self._connection_limit = route.find_departure_limit(self.allocation.bundle_size, 1)
         connection_slack = self._connection_limit - route.hops[0].latency - now

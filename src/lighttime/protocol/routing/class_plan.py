@@ -49,6 +49,16 @@ class Allocation(Volume):
         self.fallback_arrival = -1
         self.is_excess = False  # it takes only airtime that the planned traffic leaves idle
 
+    def get_last_departure(self, bundle: BundleRange) -> int:
+        """Return the rank of `bundle` if no timely route follows this one.
+
+        A bundle that would only be late yields to those that would expire, whatever their size.
+        """
+        if not bundle.lead_time:
+            return self.departure_limit
+        airtime = self.route.compute_airtime(self.bundle_size) * len(self.route.hops)
+        return self.departure_limit + airtime + 1
+
     def find_fallback(self, finder: RouteFinder, head: BundleRange) -> None:
         self.fallback_arrival = finder.find_arrival(
             finder.router.node, self.departure_limit, head.encoded_size, head.holding.charge, NEVER
@@ -58,7 +68,8 @@ class Allocation(Volume):
 class ClassPlan:
     """The allocations for the non-empty `queue`, most preferred first.
 
-    Bundles that no route can deliver in time move to `unroutable`.
+    Bundles that no route can deliver in time move to `unroutable`. If the class has deadlines,
+    those take the role of the expiries, and bundles that would miss them move to `late`.
     """
 
     def __init__(
@@ -73,6 +84,8 @@ class ClassPlan:
         self.finder = RouteFinder(router, now, queue.get_head(), visited, self._deadline)
         self.allocations: list[Allocation] = []
         self.unroutable: list[BundleRange] = []
+        self.late: list[BundleRange] = []
+        self._has_deadlines = queue.get_head().lead_time > 0
         self.full_hops: list[int] = []  # the full neighbors that it has considered
         self.valid_until = NEVER
         self.spare_size = 0  # the further bytes that the plan remains valid for
@@ -95,7 +108,7 @@ class ClassPlan:
         head = queue.get_head()
         route = None if previous is None or self._quotas else finder.reuse_route(previous, head)
         self.has_reused_route = route is not None
-        route = route or self._find_route(head, head.expiry)
+        route = route or self._find_route(head, head.get_due_time())
         if self._may_return and not self._quotas:
             route = finder.allow_return(head, route)
         route = self._allocate_head(route)
@@ -114,18 +127,26 @@ class ClassPlan:
                 self._quotas = []
             bundle, expiry = self._find_bundle(self._offset)
             route = self._find_route(bundle, expiry)
-        if self.allocations and self.allocations[-1].basis == BASIS_QUOTA:
+        if self._has_deadlines:
+            if route is None and not self.full_hops and not self.is_truncated:
+                self._remove_late(NEVER)
+        elif self.allocations and self.allocations[-1].basis == BASIS_QUOTA:
             self._offer_earliest_route()
         elif self.allocations and route is None and self._offset < queue.size:
             for other in list(finder.full_relay_routes.values())[:1]:
                 self._offer_remainder(other, self._offset)
-        if self.allocations and route is None:
+        if self.allocations and route is None and queue.size:
             self._bypass_full_hops()
         self.valid_until = min(self.valid_until, finder.valid_until)
         while queue.size and not self.allocations:
             self._quotas, self._may_search = [], False
             self._offset = 0
             self._allocate_head(None)
+        if not queue.size:
+            for allocation in self.allocations:
+                if allocation.is_booked:
+                    self._router.loads.release_volume(allocation)
+            self.allocations = []
         if self.allocations:
             self._finish_plan()
 
@@ -133,8 +154,9 @@ class ClassPlan:
         """Return the range at `offset` of the queue, and a lower bound of the expiry there."""
         bundle, inner_offset = self._queue.find_offset(offset)
         if bundle.holding.is_fragment or not inner_offset:
-            return bundle, bundle.expiry
-        return bundle, bundle.holding.get_expiry(bundle.first + bundle.count_within(inner_offset))
+            return bundle, bundle.get_due_time()
+        sequence = bundle.first + bundle.count_within(inner_offset)
+        return bundle, bundle.holding.get_expiry(sequence) - bundle.lead_time
 
     def _allocate_head(self, route: Route | None) -> Route | None:
         """Return the first route. If it is late for the head, that gets one of its own or none."""
@@ -145,17 +167,21 @@ class ClassPlan:
                 break
             if head.holding.expand_ranges():
                 continue
-            unloaded = finder.find_unloaded_route(head, self._may_return)
-            if unloaded is not None and unloaded.arrival <= head.expiry:
+            unloaded = finder.find_unloaded_route(head, head.get_due_time(), self._may_return)
+            if self._has_deadlines:
+                if self._allocate_urgent(head, unloaded, route):
+                    break
+            elif unloaded is not None and unloaded.arrival <= head.expiry:
                 self._allocate_late(head, unloaded, route)
                 break
-            self._remove_unroutable(head, 2 * NEVER if unloaded is None else unloaded.arrival)
+            else:
+                self._remove_unroutable(head, 2 * NEVER if unloaded is None else unloaded.arrival)
             if (
                 queue.size
                 and self._may_search
                 and (route is None or queue.get_head().encoded_size != head.encoded_size)
             ):
-                route = self._find_route(queue.get_head(), queue.get_head().expiry)
+                route = self._find_route(queue.get_head(), queue.get_head().get_due_time())
         return route if self._offset < queue.size else None
 
     def _remove_unroutable(self, head: BundleRange, arrival: int) -> None:
@@ -169,6 +195,66 @@ class ClassPlan:
                 head.split(head.holding.find_first_alive(arrival) - head.first)
             head.move_to(None)
             self.unroutable.append(head)
+
+    def _allocate_urgent(
+        self, head: BundleRange, route: Route | None, loaded_route: Route | None
+    ) -> bool:
+        """Book `route` ahead of bundles that can wait, or give up the deadline of `head`.
+
+        Return whether it is booked. `loaded_route` is the best behind others, and late for `head`.
+        """
+        queue, finder, due_time = self._queue, self.finder, head.get_due_time()
+        if route is not None and route.arrival <= due_time and not finder.add_outages(route, {}):
+            allocation = Allocation(route, head, due_time, queue.size, BASIS_DEADLINE)
+            allocation.find_fallback(finder, head)
+            if allocation.fallback_arrival > due_time:
+                allocation.rank = allocation.get_last_departure(head)
+            loads = self._router.loads
+            route.project_bundle(
+                self._now, head.encoded_size, {}, loads, finder.priority, allocation.rank
+            )
+            if route.arrival <= due_time:
+                if loaded_route is not None:
+                    queue.split_at_expiry(loaded_route.arrival)
+                    allocation.size = queue.measure_below(loaded_route.arrival)
+                allocation.size = min(allocation.size, route.measure_capacity(due_time))
+                self._offset = allocation.size
+                self._book_allocation(allocation)
+                return True
+        arrival = NEVER if route is None else max(route.arrival, due_time + 1)
+        if loaded_route is not None:
+            arrival = min(arrival, loaded_route.arrival)
+        self._remove_late(arrival, head.encoded_size)
+        return False
+
+    def _remove_late(self, arrival: int, min_size: int = 0) -> None:
+        """Move the next unallocated bundles that are due before `arrival` to `late`.
+
+        It stops at a bundle that is smaller than `min_size`. A submission is late as a whole, so
+        the following bundles take the bytes that were allocated to its other fragments.
+        """
+        queue = self._queue
+        while self._offset < queue.size:
+            bundle, inner_offset = queue.find_offset(self._offset)
+            key, holding = bundle.queue_key, bundle.holding
+            if key >= arrival or bundle.encoded_size < min_size:
+                break
+            late = [bundle]
+            if holding.is_fragment:
+                late = [
+                    other
+                    for other in queue.list_between(key, key)
+                    if other.first == bundle.first and other.holding.stream == holding.stream
+                ]
+            elif bundle.get_last_expiry() - bundle.lead_time >= arrival:
+                bundle.split(holding.find_first_alive(arrival + bundle.lead_time) - bundle.first)
+                continue
+            elif count := bundle.count_within(inner_offset):
+                late = [bundle.split(count)]
+            for other in late:
+                other.move_to(None)
+            self.late += late
+        self.is_complete = self.is_complete or self._offset >= queue.size
 
     def _allocate_late(self, head: BundleRange, route: Route, loaded_route: Route | None) -> None:
         """Give `route` to the bundles that are late on `loaded_route`, the best behind others."""
@@ -200,7 +286,7 @@ class ClassPlan:
         """Return the route of the next quota, or the cheapest one."""
         while self._quotas:
             route = self._find_quota_route(self._quotas[-1], bundle, expiry)
-            if route is None:
+            if route is None or (self._has_deadlines and route.arrival > expiry):
                 self._quotas.pop()
             elif route.arrival <= expiry or self.allocations:
                 return route
@@ -265,7 +351,12 @@ class ClassPlan:
             return
         if self._must_wait(route, bundle, expiry):
             return
-        if expiry < route.arrival:
+        if expiry < route.arrival and self._has_deadlines and not self.full_hops:
+            self._remove_late(route.arrival)
+            if self._offset >= queue.size:
+                return
+            bundle, expiry = self._find_bundle(self._offset)
+        elif expiry < route.arrival:
             queue.split_at_expiry(route.arrival)
             offset = max(self._offset, queue.measure_below(route.arrival))
             self.is_overloaded = True
@@ -319,7 +410,7 @@ class ClassPlan:
         """
         queue, forecast = self._queue, self._router.spare_search.forecast
         head = queue.get_head()
-        route = self.finder.find_unloaded_route(head, False)
+        route = self.finder.find_unloaded_route(head, head.expiry, False)
         if (
             route is None
             or route.arrival >= min(head.expiry, self.allocations[-1].route.arrival)
@@ -395,7 +486,7 @@ class ClassPlan:
         # A longer route would take other routes' storage, so it needs a deadline at risk.
         fill_count = 1 + (self._queue.size - self._offset) // waiting.hops[0].storage
         wait = fill_count * (max(waiting.arrival, hold_end) - now)
-        last_expiry = self._queue.get_last_range().expiry
+        last_expiry = self._queue.get_last_range().get_due_time()
         if (
             2 * wait < min(last_expiry, self._router.plan_end) - now
             and 2 * (max(route.arrival, hold_end) - now) < expiry - now

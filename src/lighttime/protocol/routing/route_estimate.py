@@ -36,7 +36,7 @@ class RouteEstimate:
         """Return a route on which `bundle` is timely without any backlog, or else the earliest."""
         route = self._unloaded
         if not self._is_earliest and (route is None or route.arrival > bundle.expiry):
-            route = self._unloaded = self._finder.find_unloaded_route(bundle, True)
+            route = self._unloaded = self._finder.find_unloaded_route(bundle, bundle.expiry, True)
             self._is_earliest = route is None or route.arrival > bundle.expiry
             self._limit_validity(route)
         return route

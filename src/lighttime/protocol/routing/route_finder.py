@@ -50,7 +50,8 @@ class RouteFinder:
         self.now = now
         self.destination = holding.destination
         self.priority = holding.priority
-        self.search = router.search if holding.priority == EXPEDITED else router.spare_search
+        is_urgent = holding.priority == EXPEDITED or head.lead_time > 0
+        self.search = router.search if is_urgent else router.spare_search
         self.cost_index = 1 if holding.priority == EXPEDITED else 0
         self.basis = BASIS_CHEAPEST  # the reason for the latest route
         self.search_count = 0  # from this node
@@ -102,7 +103,7 @@ class RouteFinder:
         `previous` was the cheapest route. Time and backlog make no route cheaper, so it stays
         within a hop cost of the cheapest while its own arrival slips by at most that much.
         """
-        router, hop_cost, expiry = self.router, self.get_hop_cost(), bundle.expiry
+        router, hop_cost, expiry = self.router, self.get_hop_cost(), bundle.get_due_time()
         if 2 * bundle.encoded_size < previous.size or not previous.can_carry(bundle):
             return None
         route = Route(router.search, router.node, [hop.window for hop in previous.hops])
@@ -121,10 +122,10 @@ class RouteFinder:
         if self._visited < 0 or not self.avoided_nodes:
             return route
         key = get_node_key(self._visited)
-        remaining_time = min(bundle.expiry, self.router.plan_end) - self.now
+        remaining_time = min(bundle.get_due_time(), self.router.plan_end) - self.now
         gain = min(_MIN_RETURN_GAIN, remaining_time // _RETURN_GAIN_DIVISOR)
         del self.ready_times[key]
-        other = self._find_cheapest(bundle, bundle.expiry)
+        other = self._find_cheapest(bundle, bundle.get_due_time())
         if other is not None and (route is None or other.arrival + gain < route.arrival):
             self.basis = BASIS_NEIGHBOR_SILENT
             return other
@@ -182,13 +183,15 @@ class RouteFinder:
         if receiver not in self.avoided_nodes:
             self.avoided_nodes.append(receiver)
 
-    def find_unloaded_route(self, bundle: BundleRange, may_return: bool) -> Route | None:
-        """Return a route on which `bundle` is timely if nothing delays it, or else the earliest.
+    def find_unloaded_route(
+        self, bundle: BundleRange, expiry: int, may_return: bool
+    ) -> Route | None:
+        """Return a route that arrives by `expiry` if nothing delays `bundle`, or else the earliest.
 
         It avoids outages and `visited` if it can. If not, it prefers to return if `may_return`.
         """
-        earliest = self._search_unloaded(bundle, self.forbidden)
-        if earliest is None or earliest.arrival > bundle.expiry:
+        earliest = self._search_unloaded(bundle, expiry, self.forbidden)
+        if earliest is None or earliest.arrival > expiry:
             return earliest
         unvisited = self.forbidden | {get_node_key(self._visited): NEVER}
         options = [(unvisited, True), (self.forbidden, True), (unvisited, False)]
@@ -196,10 +199,10 @@ class RouteFinder:
             ready_times = restrictions.copy()
             route: Route | None = earliest
             if restrictions is unvisited and earliest.visits_node(self._visited):
-                route = self._search_unloaded(bundle, ready_times)
+                route = self._search_unloaded(bundle, expiry, ready_times)
             while route is not None and avoids_outages and self.add_outages(route, ready_times):
-                route = self._search_unloaded(bundle, ready_times)
-            if route is not None and route.arrival <= bundle.expiry:
+                route = self._search_unloaded(bundle, expiry, ready_times)
+            if route is not None and route.arrival <= expiry:
                 return route
         return earliest
 
@@ -244,12 +247,14 @@ class RouteFinder:
             deadline,
         )
 
-    def _search_unloaded(self, bundle: BundleRange, ready_times: dict[int, int]) -> Route | None:
+    def _search_unloaded(
+        self, bundle: BundleRange, expiry: int, ready_times: dict[int, int]
+    ) -> Route | None:
         router = self.router
         arrival, windows = self._search_route(
             router.search, bundle, ready_times, router.hop_costs[1], self._deadline
         )
-        if bundle.expiry < arrival < NEVER:
+        if expiry < arrival < NEVER:
             _, windows = self._search_route(
                 router.search, bundle, ready_times, MIN_HOP_COST, arrival
             )

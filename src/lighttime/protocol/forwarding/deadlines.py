@@ -1,0 +1,54 @@
+"""The deadlines of bundles, which every node reads from the traffic forecast."""
+
+from lighttime.plan.flow_table import get_flow_table
+from lighttime.plan.model import Plan
+from lighttime.protocol.custody.holdings import BundleRange
+
+
+class DeadlineTable:
+    """Sets `BundleRange.lead_time`. Clients' bundles and reports have no deadline."""
+
+    def __init__(self, plan: Plan) -> None:
+        self._plan = plan
+        self._plan_end: int = plan.end
+        self.is_empty = not get_flow_table(plan).deadline_streams
+
+    def has_stream(self, stream: int) -> bool:
+        return stream in get_flow_table(self._plan).deadline_streams
+
+    def find_lead_time(self, now: int, bundle_range: BundleRange) -> int:
+        """Return how long the first bundle's deadline precedes its expiry.
+
+        The result is 0 if the deadline does not, or if it has passed for all of the range.
+        """
+        holding = bundle_range.holding
+        if not self.has_stream(holding.stream):
+            return 0
+        deadline = self._get_deadline(holding.stream, bundle_range.first)
+        lead_time = holding.first_expiry - holding.header.origin - deadline
+        if lead_time <= 0 or bundle_range.expiry - lead_time >= self._plan_end:
+            return 0
+        return lead_time if bundle_range.get_last_expiry() - lead_time >= now else 0
+
+    def split_range(self, bundle_range: BundleRange) -> list[BundleRange]:
+        """Return the parts of `bundle_range` that can meet or miss a deadline separately.
+
+        Those are the fragments of single submissions, and the runs with one relative deadline.
+        """
+        holding, first, count = bundle_range.holding, bundle_range.first, bundle_range.count
+        parts = [bundle_range]
+        if count > 1 and self.has_stream(holding.stream) and (holding.is_fragment or holding.table):
+            deadline = self._get_deadline(holding.stream, first)
+            for sequence in range(first + 1, first + count):
+                previous, deadline = deadline, self._get_deadline(holding.stream, sequence)
+                if holding.is_fragment or deadline != previous:
+                    parts.append(parts[-1].split(sequence - parts[-1].first))
+        return parts
+
+    def _get_deadline(self, stream: int, sequence: int) -> int:
+        """Return the latency that the submission may have."""
+        flow = self._plan.flows[stream]
+        if flow.submissions is None or flow.submissions.deadlines is None:
+            return flow.deadline
+        deadline: int = flow.submissions.deadlines.item(sequence)
+        return deadline
