@@ -238,6 +238,7 @@ class InterruptionMonitor(Timer):
         for bundle_range in transfer.ranges.list_ranges():
             destination = bundle_range.holding.destination
             arrival = self._transfers.find_arrival(self._span.peer, destination, peer_time)
+            is_late = self._misses_deadline(bundle_range, export, arrival, deadline)
             is_urgent = is_expedited or not can_wait(context, bundle_range, arrival)
             if is_urgent and not is_missing:
                 later_arrival = self._transfers.find_arrival(context.node, destination, deadline)
@@ -248,11 +249,13 @@ class InterruptionMonitor(Timer):
                     arrival, self._transfers.find_arrival(context.node, destination, deadline)
                 )
                 arrival -= MIN_SPECULATIVE_GAIN
-            if not is_urgent and not (is_missing and is_selective):
+            if not is_urgent and not (is_missing and is_selective) and not is_late:
                 continue
-            if self._has_earlier_route(
-                bundle_range, arrival if is_urgent else arrival - MIN_RESEND_GAIN
-            ):
+            if not is_urgent:
+                arrival = arrival - MIN_RESEND_GAIN if is_missing and is_selective else 0
+            if is_late:
+                arrival = max(arrival, bundle_range.get_due_time() + 1)
+            if self._has_earlier_route(bundle_range, arrival):
                 for other in transfer.ranges.list_ranges():
                     other.is_speculative = not is_missing
                 if is_selective and self._span.parameters.has_partial_custody:
@@ -266,6 +269,22 @@ class InterruptionMonitor(Timer):
                 context.advance_timer(
                     self._review_timer, context.now + max(wait, MIN_REVIEW_PERIOD)
                 )
+
+    def _misses_deadline(
+        self, bundle_range: BundleRange, export: ExportSession, arrival: int, answer_time: int
+    ) -> bool:
+        """Return whether only a resend before `answer_time` could still meet the range's deadline.
+
+        `arrival` is that through `export`. A block whose report is not yet overdue is not resent.
+        """
+        context, due_time = self._context, bundle_range.get_due_time()
+        if not bundle_range.lead_time or not context.now < due_time < arrival:
+            return False
+        if answer_time <= context.now:
+            return True
+        destination = bundle_range.holding.destination
+        later_arrival = self._transfers.find_arrival(context.node, destination, answer_time)
+        return export.needs_link() and later_arrival > due_time
 
     def _has_earlier_route(self, bundle_range: BundleRange, arrival: int) -> bool:
         """Return whether a route through another neighbor beats `arrival`.

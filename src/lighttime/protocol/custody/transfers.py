@@ -127,7 +127,9 @@ class Transfer(Timer):
             charge = 0
             self._is_in_flight = False
         expedited_distance = table.expedited.open_transfer(self.session, ranges[0])
+        has_deadline = False
         for bundle_range in ranges:
+            has_deadline = has_deadline or bundle_range.lead_time > 0
             bundle_range.attempt += 1
             bundle_range.is_speculative = False
             bundle_range.decision = None
@@ -146,7 +148,7 @@ class Transfer(Timer):
             holding.link_mask,
             self,
         )
-        self.export.expiry = deadline
+        self.export.expiry, self.export.has_deadline = deadline, has_deadline
         if not table.span.can_answer(self.start_time) and table.span.policy.uses_probes:
             deadline = table.signals.find_signal_deadline(self.start_time)
             self.export.is_unconfirmable = deadline >= NEVER

@@ -82,6 +82,41 @@ class Checkpoint(Request):
         self._export.cancel_session(REASON_RETRY_LIMIT)
 
 
+class EarlyRepair(DataSender):
+    """Repeats the red part of an open session in idle airtime, until its timer fires."""
+
+    def __init__(self, export: ExportSession, transmissions: list[DataTransmission]) -> None:
+        super().__init__(BULK, REPETITION_KEY, export.link_mask)
+        self._export = export
+        self.pending = transmissions
+        self.expiry = 0  # any idle link takes it, whatever its loss rate
+        self._is_closed = False
+
+    def handle_burst_start(self, arrival: int) -> None:
+        pass
+
+    def handle_burst_end(self, departure: int, arrival: int) -> None:
+        if self._is_closed:
+            return
+        self._export.record_arrival(arrival)
+        if self.pending[0].sent_count == self.pending[0].count:
+            self.pending.pop(0)
+            self.key += 1  # the block with the fewest repetitions is next
+        if self.pending:
+            self._export.hop.queue.add_sender(self, True)
+        else:
+            self._export.end_early_repair()
+
+    def fire(self) -> None:
+        self._export.end_early_repair()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.cancel()
+        if self.pending:
+            self._export.hop.withdraw_sender(self)
+
+
 class ExportTable:
     """The open export sessions toward one neighbor."""
 
@@ -146,6 +181,8 @@ class ExportSession(DataSender):
         self.claimed: list[int] = []  # the block ranges that the peer has reported
         self.has_long_delay = False  # on the link of the latest burst
         self.is_unconfirmable = False  # neither a report nor a custody signal can arrive
+        self.has_deadline = False  # `expiry` stems from the deadline of a bundle
+        self._early_repair: EarlyRepair | None = None
         self._is_scheduled = False  # in the send queue, or being radiated
         self._is_closed = False
         self.block = block
@@ -195,6 +232,14 @@ class ExportSession(DataSender):
         """Return when the segments that have left reach the peer."""
         return self._planned_arrival + self.hop.round_trip.outbound.excess_delay
 
+    def record_arrival(self, arrival: int) -> None:
+        self._planned_arrival = max(self._planned_arrival, arrival)
+
+    def end_early_repair(self) -> None:
+        repair, self._early_repair = self._early_repair, None
+        if repair is not None:
+            repair.close()
+
     def has_unsent_data(self) -> bool:
         """Return whether data waits for its first transmission or for a repair."""
         return any(transmission.use != USE_CHECKPOINT_RESEND for transmission in self.pending)
@@ -239,7 +284,7 @@ class ExportSession(DataSender):
     def handle_burst_end(self, departure: int, arrival: int) -> None:
         if self._is_closed:
             return
-        self._planned_arrival = max(self._planned_arrival, arrival)
+        self.record_arrival(arrival)
         if self.link is not None:
             self._max_loss = max(self._max_loss, self.link.loss)
         self.has_long_delay = arrival - departure > MAX_SHORT_DELAY
@@ -262,6 +307,8 @@ class ExportSession(DataSender):
                     deadline = self.hop.policy.find_custody_deadline(departure)
                     if deadline < NEVER:
                         self._emit_event(ExportRadiated(self.hop.peer, self._owner, deadline))
+                    if self.has_deadline and not is_finished:
+                        self._start_early_repair(departure, arrival)
         if self.pending:
             self.hop.queue.add_sender(self, True)
             return
@@ -339,6 +386,7 @@ class ExportSession(DataSender):
             self._checkpoints.pop().close()
         if self._is_scheduled:
             self.hop.withdraw_sender(self)
+        self.end_early_repair()
         self._table.remove_session(self)
         if self.priority != CONTROL:
             self.hop.context.payloads.close_export(self.session)
@@ -347,26 +395,45 @@ class ExportSession(DataSender):
         if event.owner is not None:
             self.hop.context.emit_event(event)
 
-    def _queue_repetitions(self, departure: int) -> bool:
-        """Send the red part again in idle airtime, if a link that carried it has losses."""
-        hop, table, end = self.hop, self._table, self._red_length
+    def _start_early_repair(self, departure: int, arrival: int) -> None:
+        """Repeat the block in this pass if a repair after its report would miss the deadline."""
+        hop, round_trip = self.hop, self.hop.round_trip
+        repair_time = round_trip.find_reply_deadline(departure - 1)
+        if arrival < self.expiry < round_trip.outbound.find_arrival(repair_time):
+            end = round_trip.outbound.find_window(departure - 1)[1]
+            end = min(end, departure + self.expiry - arrival)
+            transmissions = self._list_repetitions(departure)
+            if transmissions and end > departure:
+                self._early_repair = repair = EarlyRepair(self, transmissions)
+                hop.queue.add_sender(repair, False)
+                hop.context.set_timer(repair, end)
+
+    def _list_repetitions(self, departure: int) -> list[DataTransmission]:
+        """Return copies of the red part, if a link that carried it has losses."""
+        hop, end = self.hop, self._red_length
         loss = self._max_loss
         if self.link is None:
             loss = hop.round_trip.outbound.find_max_loss(departure - 1)
-        count = hop.parameters.count_repetitions(end, loss)
-        if not count:
-            return False
-        while self._checkpoints:
-            self._checkpoints.pop().close()
         segment_type = CHECKPOINT_END_OF_BLOCK if end == self._length else CHECKPOINT_END_OF_RED
         # `priority` selects the storage limit of the receiver. No repetition is expedited.
         priority = min(self.priority, NORMAL)
-        for _ in range(count):
+        transmissions: list[DataTransmission] = []
+        for _ in range(hop.parameters.count_repetitions(end, loss)):
             tail = Segment(segment_type, self._serial, 0, self.block)
-            self.pending.append(
+            transmissions.append(
                 DataTransmission(self._format, priority, USE_REPAIR, tail, [0, end], False)
             )
             self._serial += 1
+        return transmissions
+
+    def _queue_repetitions(self, departure: int) -> bool:
+        """Send the red part again in idle airtime, if no report can ask for a repair."""
+        hop, table = self.hop, self._table
+        self.pending += self._list_repetitions(departure)
+        if not self.pending:
+            return False
+        while self._checkpoints:
+            self._checkpoints.pop().close()
         table.counts[self.priority] -= 1
         table.counts[BULK] += 1
         self.priority = BULK
