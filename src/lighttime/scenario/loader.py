@@ -388,9 +388,10 @@ class _ScenarioLoader:
         return replace(plan, flows=plan.flows + flows), lines
 
     def _build_actual(
-        self, actual: ContactList, plan: Plan, revisions: list[PlanRevision]
+        self, actual: ContactList, plan: Plan, revisions: list[PlanRevision], start: int
     ) -> ContactTable:
-        table, warnings = apply_coverage(plan, revisions, actual, self.table.files.actual_coverage)
+        coverage = self.table.files.actual_coverage
+        table, warnings = apply_coverage(plan, revisions, actual, coverage, start)
         self.warnings += describe_unplanned_contacts(actual, merge_revisions(plan, revisions))
         self.warnings += [f"{actual.path}: {warning}" for warning in warnings]
         return table
@@ -445,7 +446,7 @@ class _ScenarioLoader:
         faults, crashes = build_faults(fault_entries, plan, revisions)
         self._check_crash_models(error_model, plan)
         settings = self._read_settings(plan)
-        actual_table = self._build_actual(actual, plan, revisions) if actual else None
+        actual_table = self._build_actual(actual, plan, revisions, start) if actual else None
         # msgspec cannot encode the surrogates that stand for a path's undecodable bytes.
         directory_name = os.fsencode(self.directory.resolve().name).decode(errors="replace")
         scenario = Scenario(

@@ -89,27 +89,37 @@ def describe_partial_updates(
     return warnings
 
 
-def _describe_early_end(plan: Plan, table: ContactTable, links: LinkMask) -> list[str]:
-    """Return a warning if the plan has contacts of `links` after the last one of `table`."""
-    end = int(table.end.max(initial=0))
-    count = np.count_nonzero((plan.contacts.start >= end) & links[plan.contacts.link])
-    if not count:
-        return []
+def _describe_unlogged_periods(
+    plan: Plan, table: ContactTable, links: LinkMask, start: int
+) -> list[str]:
+    """Describe the contacts of `links` after `start` that lie outside the period of `table`."""
+    contacts = plan.contacts
+    durations = np.bincount(contacts.link, contacts.end - contacts.start, len(links))
+    is_scheduled = (durations < plan.permanent_duration)[table.link]
+    rows = is_scheduled if is_scheduled.any() else slice(None)
+    first, last = int(table.start[rows].min(initial=plan.end)), int(table.end[rows].max(initial=0))
+    is_relevant = links[contacts.link] & (contacts.end > start)
+    periods = [("ends", last, "later", contacts.start >= last)]
+    periods += [("begins", first, "earlier", contacts.end <= first)] * (first < last)
     return [
-        f"the file ends at {describe_plan_time(plan, end)}, so nothing moves over "
-        f"{format_count(int(count), 'later planned contact')}; append those that are to happen, "
+        f"the file {verb} at {describe_plan_time(plan, time)}, so nothing moves over "
+        f"{format_count(count, f'{adjective} planned contact')}; add those that take place, "
         'or set `actual_coverage` to "complete" under [files]'
+        for verb, time, adjective, is_outside in periods
+        if (count := int(np.count_nonzero(is_outside & is_relevant)))
     ]
 
 
 def apply_coverage(
-    plan: Plan, revisions: list[PlanRevision], actual: ContactList, coverage: str | None
+    plan: Plan, revisions: list[PlanRevision], actual: ContactList, coverage: str | None, start: int
 ) -> tuple[ContactTable, list[str]]:
     """Return the table of `actual` under `files.actual_coverage`, and warnings of what it lacks."""
     table = build_actual_table(plan, actual)
     idle_links = (np.diff(table.offsets) == 0) & (np.diff(plan.contacts.offsets) > 0)
     unlisted_links = _find_unlisted_links(plan, actual, idle_links)
-    warnings = [] if coverage == "complete" else _describe_early_end(plan, table, ~unlisted_links)
+    warnings = []
+    if coverage != "complete":
+        warnings = _describe_unlogged_periods(plan, table, ~unlisted_links, start)
     if coverage == "listed_links":
         rows = np.flatnonzero(unlisted_links[plan.contacts.link])
         table = overlay_contacts(table, select_rows(plan.contacts, rows))

@@ -10,6 +10,8 @@ from typing import Final
 
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.file_io import sync_file
+from lighttime.store.history import History
+from lighttime.store.interface import NO_FRAME, FrameId
 from lighttime.store.ledger_archive import compress_large_rows
 from lighttime.store.log_format import Frame, Incarnation, Piece
 from lighttime.store.replica import VERIFY_INTERVAL_SECONDS, Replica
@@ -75,11 +77,14 @@ class LogWriter:
         # Until the run's clock starts, nothing relies on a frame, and a later epoch may drop it.
         self.is_confirming = False
         self._durable_sequence = 0
-        self._watermarks = watermarks
+        self._first_servable_sequence = 0  # of the first frame that records a confirmed one
+        self.watermarks = watermarks
         self._preserve_commits = preserve_commits
         self._repair_identity = repair_identity
         self._has_changed_files = False  # guarded by `replica_lock`
         self._send_frame: Callable[[Frame], None] | None = None
+        self._send_history: Callable[[History], None] | None = None
+        self._awaits_acknowledgements = False
         self._thread: threading.Thread | None = None
         self._is_asynchronous = False  # `_thread` writes all further groups
         self._lock = threading.Lock()  # guards all attributes below; taken after `replica_lock`
@@ -87,6 +92,7 @@ class LogWriter:
         self._pending: CommitGroup | None = None
         self._in_flight: deque[tuple[int, int]] = deque()  # (sequence, ticket), locally durable
         self._mirrored_sequence = 0
+        self._witnessed_sequence = 0
         self._error: Exception | None = None
         self._is_observed = False  # by a caller of `get_notification_descriptor`
         self._is_notified = False
@@ -104,12 +110,32 @@ class LogWriter:
         From now on a frame is durable only after `acknowledge_sequence`.
         """
         self._send_frame = send_frame
+        self._awaits_acknowledgements = True
+
+    def attach_witness(self, send_history: Callable[[History], None]) -> None:
+        """Call `send_history` after each frame is synced locally.
+
+        From now on a frame is durable only after `record_witnessed_sequence`.
+        """
+        self._send_history = send_history
+        self._awaits_acknowledgements = True
 
     def acknowledge_sequence(self, sequence: int) -> None:
         """Record that the mirror has synced the frames up to `sequence`."""
         with self._lock:
             self._mirrored_sequence = sequence
             self._advance_durable_ticket()
+
+    def record_witnessed_sequence(self, sequence: int) -> None:
+        with self._lock:
+            self._witnessed_sequence = sequence
+            self._advance_durable_ticket()
+
+    def get_servable_frame(self) -> FrameId:
+        sequence = self._durable_sequence
+        if not 0 < self._first_servable_sequence <= sequence:
+            return NO_FRAME
+        return self.replica.get_history().identify_frame(sequence)
 
     def report_failure(self, error: Exception) -> None:
         """Make the committing thread raise `error`. The caller must not hold `replica_lock`."""
@@ -199,14 +225,14 @@ class LogWriter:
             raise CorruptStoreError(f"the files in {self.replica.files_directory} have changed")
         try:
             self.replica.verify_files()
+            if self._repair_identity is not None:
+                self._repair_identity()
         except CorruptStoreError:
             self._has_changed_files = True
             sequence = self._durable_sequence if self.is_confirming else 0
             if sequence := max(sequence, self.replica.confirmed_sequence):
                 self._preserve_commits(self.replica, sequence)
             raise
-        if self._repair_identity is not None:
-            self._repair_identity()
 
     def _take_group(self) -> CommitGroup | None:
         """Return None if the writer has ended, or its files are due for verification."""
@@ -234,12 +260,16 @@ class LogWriter:
         )
         if self.is_confirming:
             frame.confirmed_sequence = self._durable_sequence
+        if frame.confirmed_sequence and not self._first_servable_sequence:
+            self._first_servable_sequence = frame.sequence
         try:
             compress_large_rows(frame)
             if group.barrier is not None:
                 group.barrier.result()
             self._append_frame(frame, group.is_payload_dirty)
-            if self._send_frame is None:  # a watermark may be synced, so `_lock` is not held
+            if self._send_history is not None:
+                self._send_history(self.replica.get_history())
+            if not self._awaits_acknowledgements:  # a watermark may be synced, so without `_lock`
                 self._confirm_frame(frame.sequence)
             with self._lock:
                 self._in_flight.append((frame.sequence, group.ticket))
@@ -259,12 +289,15 @@ class LogWriter:
             self.replica.append_frame(frame, send_frame)
             self._verify_files()
 
+    def _is_acknowledged(self, sequence: int) -> bool:
+        return (self._send_frame is None or sequence <= self._mirrored_sequence) and (
+            self._send_history is None or sequence <= self._witnessed_sequence
+        )
+
     def _advance_durable_ticket(self) -> None:
-        while self._in_flight and (
-            self._send_frame is None or self._in_flight[0][0] <= self._mirrored_sequence
-        ):
+        while self._in_flight and self._is_acknowledged(self._in_flight[0][0]):
             sequence, ticket = self._in_flight.popleft()
-            if self._send_frame is not None:
+            if self._awaits_acknowledgements:
                 self._confirm_frame(sequence)
             self.durable_ticket = ticket
             self._condition.notify_all()
@@ -274,8 +307,8 @@ class LogWriter:
     def _confirm_frame(self, sequence: int) -> None:
         self._durable_sequence = sequence
         if self.is_confirming:
-            for watermark in self._watermarks:
-                watermark.write_sequence(sequence)
+            for watermark in self.watermarks:
+                watermark.write_frame(self.replica.get_history().identify_frame(sequence))
 
     def _signal_descriptor(self) -> None:
         if not self._is_notified and not self._is_closing:

@@ -1,0 +1,335 @@
+"""Decides whether a resumed run continues its epoch, and agrees on the next one otherwise."""
+
+import contextlib
+import random
+import time
+from pathlib import Path
+from typing import Final
+
+from msgspec.structs import replace
+
+from lighttime.client.endpoints import ENDPOINTS_FILE_NAME
+from lighttime.cluster.consensus.directory_voter import find_original_directory, has_begun_epoch
+from lighttime.cluster.consensus.proposer import Survey, announce_record
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.errors import RunError
+from lighttime.cluster.host import Host, HostStatus
+from lighttime.cluster.launch.deployment import (
+    Deployment,
+    describe_outdated_directory,
+    describe_takeover,
+)
+from lighttime.cluster.launch.provisioning import has_damaged_input, identify_epoch, install_epoch
+from lighttime.cluster.launch.voters import Voters
+from lighttime.cluster.manifest import Manifest, read_manifest, update_manifest
+from lighttime.cluster.placement.epochs import (
+    CommitExtents,
+    HostInventory,
+    check_host_names,
+    describe_omitted_commits,
+    describe_rolled_back_host,
+    find_required_epoch,
+    lacks_current_replica,
+    plan_epoch,
+)
+from lighttime.cluster.placement.layout import (
+    HostEntry,
+    Layout,
+    restore_launcher_keys,
+    strip_launcher_keys,
+)
+from lighttime.cluster.remote.hosts_file import HostsFile
+from lighttime.migrations.unagreed_epochs import derive_required_epoch, is_unagreed
+from lighttime.plan.errors import InputError
+from lighttime.transport.cluster_key import read_key
+
+_MAX_ATTEMPT_COUNT: Final = 10
+_MAX_BACKOFF_S: Final = 0.5
+_COMMIT_TIMEOUT_S: Final = 5.0
+
+
+def renew_epoch(
+    run_directory: Path, manifest: Manifest, hosts_file: HostsFile | None, *, force: bool = False
+) -> Manifest:
+    """Begin a new epoch if the run has failed, its hosts change, or one of them lost its disk.
+
+    Raise InputError if a paced run has no majority, unless `force` is set.
+    """
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        with contextlib.closing(_Attempt(run_directory, manifest, hosts_file, force)) as attempt:
+            if renewed := attempt.renew_manifest():
+                return renewed
+            manifest, errors = attempt.manifest, attempt.list_voter_errors()
+        time.sleep(random.uniform(0, _MAX_BACKOFF_S))
+    reason = "; ".join(errors) or "another `resume` of this run may be proposing one"
+    raise RunError(f"the voters chose no epoch in {_MAX_ATTEMPT_COUNT} attempts: {reason}")
+
+
+def describe_missing_majority(run_directory: Path, manifest: Manifest) -> str:
+    """Say why `resume` would refuse the run for lack of voters, or return ""."""
+    if not manifest.layout.has_voters():
+        return ""
+    voters = Voters.open_for_launcher(run_directory, manifest, manifest.layout.hosts)
+    with contextlib.closing(voters):
+        survey = voters.survey_voters()
+        return "" if survey.has_majority() else voters.describe_missing_majority(survey)
+
+
+def has_partial_service(layout: Layout, statuses: list[HostStatus]) -> bool:
+    """Each host decides by its own record whether its nodes have left a fast-forward."""
+    names = set(map(layout.get_host_name, layout.node_hosts))
+    return len({status.has_served for status in statuses if status.host_name in names}) > 1
+
+
+def can_continue_epoch(layout: Layout, statuses: list[HostStatus]) -> bool:
+    if is_unagreed(layout) or any(status.failure for status in statuses):
+        return False
+    current = [status for status in statuses if status.epoch == layout.epoch]
+    if len(current) == len(statuses):
+        return not has_partial_service(layout, statuses)
+    # A host of an unpaced run can lose its disk without the others restarting, if they still run.
+    return (
+        layout.speed is None
+        and all(status.epoch in (layout.epoch, -1) for status in statuses)
+        and all(status.is_active for status in current)
+    )
+
+
+def _describe_forced_epoch(layout: Layout, survey: Survey) -> str:
+    """Name the hosts that `resume --force` has taken from the unforced `layout`, or return ""."""
+    names = [
+        target
+        for target, vote in survey.votes.items()
+        if vote.incarnation and vote.state.record.layout.is_forced  # a directory has none
+    ]
+    if layout.is_forced or not names:
+        return ""
+    return (
+        f"`resume --force` from another run directory has begun an epoch on {' and '.join(names)}, "
+        "which lacks what this directory's epoch has accepted since. To continue this directory, "
+        "end each such daemon, move its directory of the run away, and omit it from the hosts file"
+    )
+
+
+def _select_hosts(layout: Layout, hosts_file: HostsFile | None) -> list[HostEntry]:
+    if hosts_file is None:
+        return layout.hosts
+    if layout.has_voters():
+        return hosts_file.hosts
+    identities = {host.get_identity() for host in layout.hosts}
+    kept_hosts = [host for host in hosts_file.hosts if host.get_identity() in identities]
+    # If all are kept, the others would get no nodes.
+    return kept_hosts if len(kept_hosts) == len(identities) else hosts_file.list_workers()
+
+
+def _is_same_key(key_file: str, previous_key_file: str) -> bool:
+    if key_file == previous_key_file:
+        return True
+    try:
+        return read_key(Path(key_file)) == read_key(Path(previous_key_file))
+    except InputError:  # the previous key is lost
+        return False
+
+
+class _Attempt:
+    """One reading of the voters and hosts, and at most one proposal."""
+
+    def __init__(
+        self, run_directory: Path, manifest: Manifest, hosts_file: HostsFile | None, force: bool
+    ) -> None:
+        self.manifest = manifest
+        self._run_directory = run_directory
+        self._force = force
+        self._hosts = _select_hosts(manifest.layout, hosts_file)
+        self._key_file = str(hosts_file.key_file) if hosts_file else manifest.key_file
+        manifest = replace(manifest, key_file=self._key_file)
+        requested = replace(manifest, layout=replace(manifest.layout, hosts=self._hosts))
+        self._deployment = Deployment.open(run_directory, requested)
+        self._voters = None
+        if manifest.layout.has_voters():
+            self._voters = Voters.open_for_launcher(run_directory, manifest, self._hosts)
+
+    def close(self) -> None:
+        self._deployment.close()
+        if self._voters:
+            self._voters.close()
+
+    def list_voter_errors(self) -> list[str]:
+        return list(self._voters.errors.values()) if self._voters else []
+
+    def renew_manifest(self) -> Manifest | None:
+        """Return None if the record has changed, so that another attempt must read it."""
+        layout = self.manifest.layout
+        statuses = self._deployment.map_hosts(lambda _, host: host.get_status())
+        survey = self._voters.survey_voters() if self._voters else None
+        if survey and not survey.record.has_epoch_of(layout):
+            self._adopt_epoch(survey)
+            return None
+        if takeover := describe_takeover(layout, statuses):
+            raise InputError(f"{self._run_directory}: {takeover}")
+        check_host_names(layout, self._hosts, [status.host_name for status in statuses])
+        if self._voters and survey:
+            if self._complete_installation(survey, statuses):
+                return None
+            self._require_majority(self._voters, survey)
+            if survey.has_pending_epoch() and survey.has_majority() and survey.state.accepted:
+                self._voters.propose_record(survey, survey.state.accepted.record)
+                return None
+        if layout.speed is not None and any(status.is_stopping for status in statuses):
+            # The directory may be a backup from before the stop, which a replaced host must learn.
+            self._update_manifest(is_stopping=True)
+        if self._is_epoch_intact(statuses) and (survey is None or survey.has_majority()):
+            return self._update_manifest(layout=layout)
+        has_failed = bool(self.manifest.failure) or any(status.failure for status in statuses)
+        next_layout = self._plan_next_epoch(survey, has_failed)
+        if self._voters and survey:
+            record = EpochRecord(strip_launcher_keys(next_layout))
+            if not survey.has_majority():
+                self._voters.run_procedure(announce_record(survey.votes, record))
+            elif self._voters.propose_record(survey, record) != record:
+                return None
+        return self._update_manifest(layout=next_layout, failure="", is_deployed=False)
+
+    def _update_manifest(self, **changes: object) -> Manifest:
+        changes["key_file"] = self._key_file
+        return update_manifest(self._run_directory, None, self.manifest.layout.run_id, **changes)
+
+    def _adopt_epoch(self, survey: Survey) -> None:
+        """Continue from the surveyed record, unless it is another directory's.
+
+        Only an attempt that succeeds writes `run.json`, so that a refusal changes nothing.
+        """
+        manifest, layout = self.manifest, survey.record.layout
+        is_own = has_begun_epoch(self._run_directory, manifest, layout)
+        is_unused = manifest.is_rebuilt and not (self._run_directory / ENDPOINTS_FILE_NAME).exists()
+        if not (is_own or is_unused):
+            problem = _describe_forced_epoch(manifest.layout, survey)
+            raise InputError(
+                f"{self._run_directory}: {problem or describe_outdated_directory(layout)}"
+            )
+        layout = restore_launcher_keys(layout, [*manifest.layout.hosts, *self._hosts])
+        self.manifest = replace(manifest, layout=layout, is_deployed=not is_own)
+
+    def _complete_installation(self, survey: Survey, statuses: list[HostStatus]) -> bool:
+        """Return True after making voters of the hosts that a dead launcher's epoch had added."""
+        manifest = self.manifest
+        is_own = has_begun_epoch(self._run_directory, manifest, manifest.layout)
+        if survey.has_majority() or manifest.is_deployed or not is_own:
+            return False
+        names = [host.name for host in manifest.layout.hosts]
+        added_names = {
+            host.name
+            for host, status in zip(self._hosts, statuses, strict=True)
+            if host.name in names and status.host_name != host.name
+        }
+        if not survey.can_add_voters(added_names):
+            return False
+
+        def add_voter(index: int, host: Host) -> None:
+            if (name := self._hosts[index].name) in added_names:
+                install_epoch(self._run_directory, manifest, names.index(name), host)
+
+        self._deployment.map_hosts(add_voter)
+        return True
+
+    def _require_majority(self, voters: Voters, survey: Survey) -> None:
+        if not (survey.has_majority() or self._force):
+            raise InputError(
+                f"{self._run_directory}: {voters.describe_missing_majority(survey)}. Resume with "
+                "those voters, or save the hosts' bundles with `lighttime extract`. `resume "
+                "--force` continues, but may lose or repeat bundles, and its audit cannot pass"
+            )
+
+    def _is_epoch_intact(self, statuses: list[HostStatus]) -> bool:
+        manifest = self.manifest
+        identities = {host.get_identity() for host in manifest.layout.hosts}
+        return (
+            {host.get_identity() for host in self._hosts} == identities
+            and _is_same_key(self._key_file, manifest.key_file)
+            and not manifest.failure
+            and can_continue_epoch(manifest.layout, statuses)
+            and not any(self._deployment.map_hosts(lambda _, host: has_damaged_input(host)))
+        )
+
+    def _find_required_epoch(self, survey: Survey | None, inventories: list[HostInventory]) -> int:
+        manifest, layout = self.manifest, self.manifest.layout
+        if layout.speed is not None and (is_unagreed(layout) or not layout.has_identities):
+            return derive_required_epoch(self._run_directory, manifest, inventories)
+        has_started = survey.record.has_started if survey else manifest.served_epoch == layout.epoch
+        return find_required_epoch(layout, has_started, inventories, self._is_deployed())
+
+    def _is_deployed(self) -> bool:
+        """Return whether the directory that began the epoch has seen all hosts install it."""
+        manifest, layout = self.manifest, self.manifest.layout
+        if not layout.hosts or has_begun_epoch(self._run_directory, manifest, layout):
+            return manifest.is_deployed
+        directory = find_original_directory(layout)
+        original = read_manifest(directory) if directory else None
+        return bool(original and original.is_deployed and original.layout.epoch == layout.epoch)
+
+    def _describe_omitted_commits(self, survey: Survey | None, required_epoch: int) -> str:
+        """The nodes ask their mirrors and witnesses themselves, but only on the listed hosts."""
+        layout = self.manifest.layout
+        if self._voters is None or survey is None or layout.is_forced:
+            return ""
+        listed_names = {host.name for host in self._hosts}
+        votes = survey.votes
+        # One daemon can be reached under two names.
+        listed_daemons = {votes[name].incarnation for name in listed_names & votes.keys()}
+        names = {name for name, vote in votes.items() if vote.incarnation not in listed_daemons}
+        if not (omitted := self._voters.read_commit_extents(names, required_epoch)):
+            return ""
+        deadline = time.monotonic() + _COMMIT_TIMEOUT_S
+        while True:  # a running node sends a frame to its mirror before it writes its own log
+            listed = self._voters.read_commit_extents(listed_names, required_epoch)
+            problem = describe_omitted_commits(layout, omitted, [CommitExtents(), *listed.values()])
+            if not problem or time.monotonic() > deadline:
+                return problem
+            time.sleep(_MAX_BACKOFF_S)
+
+    def _describe_rolled_back_host(self, survey: Survey | None, required_epoch: int) -> str:
+        """A node that has lost its other replica cannot tell that its restarted host is old."""
+        layout = self.manifest.layout
+        if self._voters is None or survey is None or layout.is_forced or not layout.mirror_hosts:
+            return ""
+        listed_names = {host.name for host in self._hosts}
+        restarted_names = {name for name, vote in survey.votes.items() if not vote.is_trusted}
+        if not listed_names & restarted_names:
+            return ""
+        others = list(self._voters.read_commit_extents(set(survey.votes), required_epoch).values())
+        listed = self._voters.read_commit_extents(listed_names, required_epoch)
+        names = sorted(restarted_names & listed.keys())
+        problems = (describe_rolled_back_host(layout, name, others, listed) for name in names)
+        return next(filter(None, problems), "")
+
+    def _plan_next_epoch(self, survey: Survey | None, has_failed: bool) -> Layout:
+        layout, deployment = self.manifest.layout, self._deployment
+        needs_force = has_failed or (survey is not None and not survey.has_majority())
+
+        def plan_layout(inventories: list[HostInventory]) -> Layout:
+            epoch = self._find_required_epoch(survey, inventories)
+            is_forced = (self._force and layout.speed is not None) and (
+                needs_force or lacks_current_replica(layout, inventories, epoch)
+            )
+            return plan_epoch(layout, self._hosts, inventories, epoch, is_forced=is_forced)
+
+        def deactivate_host(index: int, host: Host) -> None:
+            if inventories[index].name:
+                host.kill_nodes(layout.epoch)
+
+        inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
+        next_layout = plan_layout(inventories)  # a refusal at this point leaves the nodes running
+        required_epoch = next_layout.required_epoch
+        problem = self._describe_omitted_commits(survey, required_epoch)
+        if problem := problem or self._describe_rolled_back_host(survey, required_epoch):
+            if not self._force:
+                raise InputError(f"{self._run_directory}: {problem}")
+            needs_force = True
+            next_layout = plan_layout(inventories)
+        is_final = next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames
+        if layout.speed is not None and not is_final:
+            deployment.map_hosts(deactivate_host)
+            next_layout = plan_layout(deployment.map_hosts(lambda _, host: host.get_inventory()))
+        if survey and survey.has_forced_record():
+            next_layout = replace(next_layout, is_forced=True)
+        return identify_epoch(self._run_directory, next_layout)

@@ -1,0 +1,157 @@
+"""Checks that a run continues if it has a majority and its disks suffice."""
+
+from collections.abc import Callable
+from random import Random
+
+from verification.replica_model.cluster import HOST_NAMES, Machine, RunDirectory
+from verification.replica_model.oracle import ViolationError
+from verification.replica_model.schedules import SETTLING_STEP_COUNT, Action
+from verification.replica_model.simulation import REQUEST_COUNT, Simulation
+
+MAX_STEP_COUNT = 10_000
+POLL_STEP_COUNT = 100
+
+
+def _has_majority(
+    simulation: Simulation, machines: list[Machine], directory: RunDirectory | None
+) -> bool:
+    """A restarted host counts if all hosts answer, or the epoch's own `directory` vouches."""
+    layout = simulation.oracle.chain[-1].layout
+    names = {host.name for host in layout.hosts}
+    vote_count = sum(machine.get_name() in names for machine in machines)
+    voter_count = len(names) | 1
+    votes = filter(None, (voter.get_vote() for voter in filter(None, [*machines, directory])))
+    if not any(vote.state.record.has_epoch_of(layout) for vote in votes):
+        return False  # only the voters of its predecessor that are down know it
+    if directory:
+        return 2 * (vote_count + voter_count - len(names)) > voter_count
+    if not all(simulation.get_machine(name) in machines for name in names):
+        vote_count = sum(machine.is_trusted and machine.get_name() in names for machine in machines)
+    return 2 * vote_count > voter_count
+
+
+def _has_sufficient_disks(
+    simulation: Simulation, machines: list[Machine], is_deployed: bool
+) -> bool:
+    """Each node has a replica of the last epoch that may have served, with all its operations."""
+    oracle = simulation.oracle
+    layout = oracle.chain[-1].layout
+    epochs = [record.layout.epoch for record in oracle.chain if record.has_started]
+    epochs += [layout.required_epoch, *(machine.disk.served_epoch for machine in machines)]
+    replica_hosts = layout.list_replica_hosts()
+    if is_deployed and not any(
+        m.disk.layout == layout and m.disk.host in replica_hosts for m in machines
+    ):
+        epochs.append(layout.epoch)  # no disk is left to show that it has not served
+    if max(epochs) < 0:
+        return True
+    for node in range(len(layout.node_names)):
+        operations = {item for item in oracle.confirmed if item.node == node}
+        replicas = [m.disk.stores[node] for m in machines if node in m.disk.stores]
+        replicas += [m.disk.mirrors[node] for m in machines if node in m.disk.mirrors]
+        # A frame that a witness has recorded may have been confirmed to a neighbor.
+        frames = [
+            m.disk.witnesses[node, 0].frame for m in machines if (node, 0) in m.disk.witnesses
+        ]
+        frames += [m.disk.watermarks[node] for m in machines if node in m.disk.watermarks]
+        # A later epoch may have recovered from an older replica, and so diverged.
+        newest_epoch = max((replica.history.get_epoch() for replica in replicas), default=0)
+        if not any(
+            r.history.get_epoch() == newest_epoch and operations <= r.operations for r in replicas
+        ):
+            return False
+        if not any(
+            replica.identity_epoch >= max(epochs)
+            and all(map(replica.history.has_frame, frames))
+            and operations <= replica.operations
+            for replica in replicas
+        ):
+            return False
+    return True
+
+
+def _wait_until(simulation: Simulation, predicate: Callable[[], bool]) -> None:
+    for _ in range(MAX_STEP_COUNT // POLL_STEP_COUNT):
+        if predicate():
+            return
+        simulation.run_steps(POLL_STEP_COUNT)
+
+
+def _end_faults(simulation: Simulation, names: str) -> None:
+    """Leave only the hosts `names` up, on a reliable network and without a launcher."""
+    cluster = simulation.cluster
+    cluster.is_lossy = False
+    cluster.network.processes.clear()
+    for label in cluster.directories:
+        simulation.detach(label)
+    simulation.heal()
+    simulation.unpause()
+    for machine in cluster.machines:
+        machine.is_up = machine in map(simulation.get_machine, names)
+        if not machine.is_up:
+            cluster.restart_daemon(machine)
+    simulation.run_steps(SETTLING_STEP_COUNT)
+
+
+def _find_owner(simulation: Simulation) -> RunDirectory | None:
+    identity = simulation.oracle.chain[-1].layout.directory
+    directories = simulation.cluster.directories.values()
+    return next((directory for directory in directories if directory.identity == identity), None)
+
+
+def _resume_run(simulation: Simulation, kind: str, names: str) -> bool:
+    """Return whether the launcher starts the nodes, and each of them then serves a client.
+
+    It uses the run directory that began the last epoch, or else rebuilds one.
+    """
+    if not (owner := _find_owner(simulation)):
+        simulation.lose_directory("rebuilt")
+    label = owner.label if owner else "rebuilt"
+    simulation.apply_action(Action(kind, (label, names), 0))
+    directory, clients = simulation.cluster.directories[label], simulation.clients
+    _wait_until(simulation, lambda: directory.has_started_nodes or not directory.processes)
+    if not directory.has_started_nodes:
+        return False
+    machines = list(map(simulation.get_machine, names))
+    clients.request_counts = dict.fromkeys(clients.request_counts, REQUEST_COUNT)
+
+    def has_served() -> bool:
+        return max(clients.request_counts.values()) <= 0
+
+    _wait_until(simulation, lambda: has_served() or any(m.disk.failure for m in machines))
+    return has_served()
+
+
+def check_recovery(simulation: Simulation, seed: int) -> str:
+    """End the faults, perhaps with one host down for good, and resume. Return the outcome."""
+    oracle, random = simulation.oracle, Random(seed)
+    names = HOST_NAMES
+    if random.random() < 0.5:
+        names = names.replace(random.choice(oracle.chain[-1].layout.hosts).name, "")
+    _end_faults(simulation, names)
+    if any(simulation.get_machine(name).get_name() not in ("", name) for name in HOST_NAMES):
+        return "misnamed disk"  # an empty disk at a recorded address has received its name
+    machines = list(map(simulation.get_machine, names))
+    votes = (voter.get_vote() for voter in (*machines, *simulation.cluster.directories.values()))
+    if any(vote and vote.state.accepted for vote in votes):
+        # Completing the proposal may change the voters, and the directory that can vouch.
+        _resume_run(simulation, "resume", names)
+        _end_faults(simulation, names)
+    if oracle.is_forced:
+        return "forced"
+    directory = _find_owner(simulation)
+    outcome = "recovered"
+    if not _has_majority(simulation, machines, directory):
+        outcome = "no majority"
+    elif not _has_sufficient_disks(simulation, machines, bool(directory and directory.is_deployed)):
+        outcome = "insufficient disks"
+    if outcome == "recovered":
+        if not _resume_run(simulation, "resume", names):
+            raise ViolationError("stall: the run has a majority and sufficient disks")
+    elif directory or any(machine.disk.layout for machine in machines):
+        # The first one has no effect on a rollback that no node has reported yet.
+        has_continued = any(_resume_run(simulation, "force", names) for _ in range(2))
+        # The operator must choose between diverged replicas, by omitting a host.
+        if not (has_continued or any("diverged" in machine.disk.failure for machine in machines)):
+            raise ViolationError(f"forced stall: `resume --force` does not continue ({outcome})")
+    return outcome
