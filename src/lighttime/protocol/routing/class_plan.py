@@ -85,7 +85,7 @@ class ClassPlan:
         self.allocations: list[Allocation] = []
         self.unroutable: list[BundleRange] = []
         self.late: list[BundleRange] = []
-        self._has_deadlines = queue.get_head().lead_time > 0
+        self._has_deadlines = self.finder.has_deadlines = queue.get_head().lead_time > 0
         self.full_hops: list[int] = []  # the full neighbors that it has considered
         self.valid_until = NEVER
         self.spare_size = 0  # the further bytes that the plan remains valid for
@@ -204,7 +204,12 @@ class ClassPlan:
         Return whether it is booked. `loaded_route` is the best behind others, and late for `head`.
         """
         queue, finder, due_time = self._queue, self.finder, head.get_due_time()
-        if route is not None and route.arrival <= due_time and not finder.add_outages(route, {}):
+        if (
+            route is not None
+            and route.arrival <= due_time
+            and not finder.add_outages(route, {})
+            and not any(hop.window in finder.unsafe_windows for hop in route.hops)
+        ):
             allocation = Allocation(route, head, due_time, queue.size, BASIS_DEADLINE)
             allocation.find_fallback(finder, head)
             if allocation.fallback_arrival > due_time:

@@ -59,6 +59,9 @@ class RouteFinder:
         self.avoided_nodes: list[int] = []  # the receivers of those outages
         # By next hop: the first route that lacked only relay storage.
         self.full_relay_routes: dict[int, Route] = {}
+        self.has_deadlines = False  # each `expiry` argument is a deadline; set by `ClassPlan`
+        # With deadlines: the windows that it avoids because their bundles could expire.
+        self.unsafe_windows: list[int] = []
         self.forbidden = router.policies.get_bundle_restrictions(holding.header) or {}
         self.ready_times = self.forbidden.copy()
         self._link_mask = holding.link_mask
@@ -93,8 +96,8 @@ class RouteFinder:
                 del self.ready_times[key]
             self._avoided_keys = []
             route = self._find_cheapest(bundle, expiry)
-        if route is not None and route.arrival <= expiry and self._is_cautious:
-            return self._avoid_risk(route, bundle, expiry)
+        if route is not None and route.arrival <= expiry:
+            return self._avoid_risks(route, bundle, expiry)
         return route
 
     def reuse_route(self, previous: Route, bundle: BundleRange) -> Route | None:
@@ -115,7 +118,7 @@ class RouteFinder:
         if route.arrival > latest_arrival or self.add_outages(route, {}):
             self._add_later_windows(route, expiry)
             return None
-        return self._avoid_risk(route, bundle, expiry)
+        return self._avoid_risks(route, bundle, expiry)
 
     def allow_return(self, bundle: BundleRange, route: Route | None) -> Route | None:
         """Return `route` or, after an outage, a much earlier one through `visited`."""
@@ -321,11 +324,30 @@ class RouteFinder:
                 self.ready_times[window] = time
                 window += 1
 
-    def _avoid_risk(self, route: Route, bundle: BundleRange, expiry: int) -> Route:
-        """Exclude fragile windows one at a time, and return the route with the least risk."""
-        risk, window = self._measure_risk(route, bundle, expiry)
+    def _avoid_risks(self, route: Route, bundle: BundleRange, expiry: int) -> Route:
+        """Return `route` or a safer one. That may miss a deadline, as delivery takes precedence."""
+        if self.has_deadlines:
+            count = len(self._avoided_keys)
+            route, risk = self._avoid_risk(route, bundle, expiry, bundle.lead_time)
+            self.unsafe_windows += self._avoided_keys[count:]
+            self._avoided_keys = self._avoided_keys[:count]
+            if risk or route.arrival > expiry:
+                return route
+        if self._is_cautious:
+            route, risk = self._avoid_risk(route, bundle, expiry, 0)
+            self._is_cautious = risk == 0
+        return route
+
+    def _avoid_risk(
+        self, route: Route, bundle: BundleRange, expiry: int, lead_time: int
+    ) -> tuple[Route, float]:
+        """Exclude fragile windows one at a time, and return the route with the least risk.
+
+        The risk is that of arriving over `lead_time` after `expiry`.
+        """
+        risk, window = self._measure_risk(route, bundle, expiry, lead_time)
         if window < 0:
-            return route
+            return route, 0.0
         state = self.ready_times.copy(), self._avoided_keys.copy(), self.cost_index, self.basis
         for _ in range(_MAX_FRAGILE_COUNT):
             self.ready_times[window] = NEVER
@@ -333,10 +355,14 @@ class RouteFinder:
             detour = self._find_cheapest(bundle, expiry)
             if (
                 detour is None
-                or detour.arrival + detour.compute_airtime(bundle.encoded_size) > expiry
+                or detour.arrival + detour.compute_airtime(bundle.encoded_size) > expiry + lead_time
             ):
                 break
-            detour_risk, window = self._measure_risk(detour, bundle, expiry)
+            detour_risk, window = self._measure_risk(detour, bundle, expiry, lead_time)
+            if self.has_deadlines and not lead_time:
+                unsafe_window = self._measure_risk(detour, bundle, expiry, bundle.lead_time)[1]
+                if unsafe_window >= 0:
+                    detour_risk, window = risk, unsafe_window
             if _MIN_RISK_GAIN * detour_risk < risk:
                 route, risk = detour, detour_risk
                 state = (
@@ -348,15 +374,18 @@ class RouteFinder:
             if window < 0:
                 break
         self.ready_times, self._avoided_keys, self.cost_index, self.basis = state
-        self._is_cautious = risk == 0
-        return route
+        return route, risk
 
-    def _measure_risk(self, route: Route, bundle: BundleRange, expiry: int) -> tuple[float, int]:
+    def _measure_risk(
+        self, route: Route, bundle: BundleRange, expiry: int, lead_time: int
+    ) -> tuple[float, int]:
         """Return the worst window that a late bundle would miss, with no timely route after it.
 
         Its risk is the time that the bundle may need there, over the time that it has. Without such
-        a window, the result is (0, -1).
+        a window, the result is (0, -1). With a `lead_time`, routes are timely for that much longer,
+        and small contacts do not count: they only delay a bundle.
         """
+        expiry += lead_time
         holding, router = bundle.holding, self.router
         size = max(bundle.encoded_size, holding.total_length)
         late_time, sender = self.now, router.node
@@ -370,7 +399,7 @@ class RouteFinder:
                 late_time = hop.end
                 if hop_risk > risk and not self._has_fallback(hop, bundle, size, expiry):
                     risk, window = hop_risk, hop.window
-            if sender != router.node:
+            if sender != router.node and not lead_time:
                 hop_risk = 2 * hop.compute_flow_time(size) / (hop.get_pass_end() - hop.ready_time)
                 if hop_risk > max(1.0, risk):
                     risk, window = hop_risk, hop.window
