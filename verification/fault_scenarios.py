@@ -8,9 +8,13 @@ from dataclasses import dataclass, replace
 from itertools import combinations, pairwise
 from random import Random
 
-from lighttime.plan.constants import UNLIMITED
+import numpy as np
+from msgspec import structs
+
+from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.fragments import compute_charge
-from lighttime.plan.model import Policy
+from lighttime.plan.model import Flow, Policy
+from lighttime.plan.settings_file import load_settings
 from lighttime.scenario.model import Scenario
 from tests.support.scenarios import make_fault, make_flow, make_scenario
 
@@ -220,3 +224,30 @@ def generate_listed_case(seed: int) -> FaultCase:
         "settings": [*parameters["settings"], "routing.algorithm=balanced"],
     }
     return replace(case, scenario=make_scenario(**parameters), parameters=parameters)
+
+
+def _draw_deadlines(random: Random, flow: Flow, period: int) -> Flow:
+    """Give `flow` deadlines of up to `period`: one for all, one per row, or one common date."""
+    deadline = int(min(period, flow.lifetime) * random.choice([0.001, 0.03, 0.2, 0.5, 0.99]))
+    flow = structs.replace(flow, deadline=deadline)
+    if (rows := flow.submissions) is None:
+        return flow
+    varied = np.array([random.choice([deadline, deadline, period]) for _ in rows.times])
+    dated = (rows.times[0] + deadline - rows.times).clip(SECOND)
+    deadlines = random.choice([np.full(len(varied), deadline), varied, dated])
+    rows = structs.replace(rows, deadlines=deadlines)
+    return structs.replace(flow, submissions=rows, deadline=int(deadlines.max()))
+
+
+def add_deadlines(case: FaultCase) -> FaultCase:
+    """Give most flows of `case` deadlines, and select the router that acts on them."""
+    scenario, plan = case.scenario, case.scenario.plan
+    random = Random(f"deadlines {scenario.seed}")
+    period = max(FAULT_PHASE_END * SECOND, plan.end // 100)
+    flows = [
+        _draw_deadlines(random, flow, period) if random.random() < 0.7 else flow
+        for flow in plan.flows
+    ]
+    settings = load_settings(assignments=["routing.algorithm=balanced"], base=scenario.settings)
+    scenario = replace(scenario, plan=replace(plan, flows=flows), settings=settings)
+    return replace(case, scenario=scenario)

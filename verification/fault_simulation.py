@@ -33,6 +33,7 @@ from verification.congested_scenarios import generate_congested_case, generate_d
 from verification.fault_scenarios import (
     FAULT_PHASE_END,
     FaultCase,
+    add_deadlines,
     generate_case,
     generate_listed_case,
 )
@@ -193,6 +194,7 @@ def check_seed(
     has_clients: bool = False,
     is_listed: bool = False,
     is_distant: bool = False,
+    has_deadlines: bool = False,
     is_verbose: bool = False,
 ) -> SeedResult:
     """Run the scenario of `seed`. An exception or a timeout is returned as a failure."""
@@ -202,7 +204,7 @@ def check_seed(
         case = generate_congested_case(seed)
     else:
         case = generate_listed_case(seed) if is_listed else generate_case(seed)
-    case = replace(case, has_clients=has_clients)
+    case = replace(add_deadlines(case) if has_deadlines else case, has_clients=has_clients)
     min_backlog_count = 1 if has_clients else backlog_table.MIN_BACKLOG_COUNT
     if is_verbose:
         policies = case.scenario.plan.policies
@@ -232,6 +234,7 @@ def main() -> int:
     parser.add_argument(
         "--distant", action="store_true", help="like --congested, with long delays and short passes"
     )
+    parser.add_argument("--deadlines", action="store_true", help="give most flows deadlines")
     options = parser.parse_args()
     run_seed = partial(
         check_seed,
@@ -239,6 +242,7 @@ def main() -> int:
         has_clients=options.clients,
         is_listed=options.listed,
         is_distant=options.distant,
+        has_deadlines=options.deadlines,
     )
     if options.seed is not None:
         result = run_seed(options.seed, is_verbose=True)

@@ -15,6 +15,14 @@ def test_random_fault_scenario_with_listed_flows_passes(seed):
     assert check_seed(seed, is_listed=True).failures == []
 
 
+@pytest.mark.parametrize(
+    ("seed", "kind"),
+    [*((seed, {}) for seed in range(12)), (1, {"is_listed": True}), (2, {"has_clients": True})],
+)
+def test_random_fault_scenario_with_deadlines_passes(seed, kind):
+    assert check_seed(seed, has_deadlines=True, **kind).failures == []
+
+
 def test_leaked_extents_are_detected(monkeypatch):
     monkeypatch.setattr(MemoryStore, "free_extent", lambda *_: None)
     assert check_seed(1).failures[0].startswith("accounting error in allocated extents")

@@ -435,4 +435,7 @@ class RouteFinder:
             return hop.end
         if index == router.search.links.item(WINDOW_OFFSET, windows.item(LINK, hop.window) + 1):
             return hop.end
-        return windows.item(END, index)
+        end: int = windows.item(END, index)
+        if self.has_deadlines:  # a detour may cost the deadline, so that repair counts as a route
+            return min(end, windows.item(START, index) + _REPAIR_LATENCIES * hop.latency)
+        return end
