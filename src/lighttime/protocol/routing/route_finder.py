@@ -412,7 +412,7 @@ class RouteFinder:
     def _has_fallback(self, hop: RouteHop, bundle: BundleRange, size: int, expiry: int) -> bool:
         """Return whether `size` bytes that miss `hop` still arrive by `expiry`."""
         router = self.router
-        time = self._find_fallback_time(hop, bundle.encoded_size)
+        time = self._find_fallback_time(hop, bundle.encoded_size, expiry)
         deadline = min(expiry, router.plan_end)
         key = hop.sender, time, self.destination, router.policies.get_index(bundle.holding.header)
         known_size, arrival = router.fallbacks.get(key, (0, NEVER))
@@ -422,7 +422,7 @@ class RouteFinder:
                 router.add_fallback(self.now, key, size, arrival)
         return arrival < NEVER
 
-    def _find_fallback_time(self, hop: RouteHop, size: int) -> int:
+    def _find_fallback_time(self, hop: RouteHop, size: int, expiry: int) -> int:
         """Return when a bundle that has missed `hop` is routed again.
 
         On a long-delay link, one that lacks segments first waits for a repair in the next window.
@@ -436,6 +436,7 @@ class RouteFinder:
         if index == router.search.links.item(WINDOW_OFFSET, windows.item(LINK, hop.window) + 1):
             return hop.end
         end: int = windows.item(END, index)
-        if self.has_deadlines:  # a detour may cost the deadline, so that repair counts as a route
+        # A detour may cost the deadline, so that window counts as a route if all of it is timely.
+        if self.has_deadlines and end + hop.latency <= expiry:
             return min(end, windows.item(START, index) + _REPAIR_LATENCIES * hop.latency)
         return end
