@@ -129,6 +129,32 @@ def test_route_through_a_node_without_transit_causes_a_warning(load_text):
     assert warning.endswith("b is unreachable from a through nodes that allow `transit`")
 
 
+def test_one_unattainable_deadline_in_a_long_list_causes_a_warning(load_text, tmp_path):
+    rows = [f"{index},a,b,9 B,{'1 h' if index != 7 else '5 s'}" for index in range(3000)]
+    (tmp_path / "list.csv").write_text(
+        "time (s),source,destination,size,deadline\n" + "\n".join(rows)
+    )
+    contacts = "a,b,600,4000,8000,1\nb,a,600,4000,8000,1"
+    scenario = load_text('files.submissions = "list.csv"', contacts)
+    ((warning,),) = find_flow_warnings(scenario.plan, scenario.settings).values()
+    assert "the deadline of 5 s is shorter than any route for 1 of 3000" in warning
+
+
+@pytest.mark.parametrize(
+    ("rates", "deadline", "expected"),
+    [
+        ((80, 8000), 50, "has 744 B, and a can send only 500 B by then"),
+        ((8000, 80), 50, "has 744 B, and b can receive only 500 B by then"),
+        ((80, 8000), 90, None),
+    ],
+)
+def test_deadline_that_the_volume_excludes_causes_a_warning(load_text, rates, deadline, expected):
+    contacts = "a,r,0,600,{},1\nr,b,0,600,{},1\nr,a,0,600,8000,1\nb,r,0,600,8000,1".format(*rates)
+    scenario = load_text(f"{FLOW}count = 1\ndeadline = {deadline}", contacts)
+    warnings = find_flow_warnings(scenario.plan, scenario.settings)["a-b"]
+    assert [text.endswith(expected) for text in warnings] == [True] * bool(expected)
+
+
 def test_unattainable_deadline_causes_a_warning(load_text):
     scenario = load_text(f'{FLOW}count = 3\ninterval = "2 h"\ndeadline = "2 h"')
     warning = find_flow_warnings(scenario.plan, scenario.settings)["a-b"][0]

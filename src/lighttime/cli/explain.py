@@ -65,6 +65,9 @@ def explain_command(
     expired: Annotated[bool, typer.Option("--expired", help="List expired bundles.")] = False,
     held: Annotated[bool, typer.Option("--held", help="List bundles held at the end.")] = False,
     refused: Annotated[bool, typer.Option("--refused", help="List refused bundles.")] = False,
+    late: Annotated[
+        bool, typer.Option("--late", help="List bundles that missed their deadline, with causes.")
+    ] = False,
     limit: Annotated[
         int | None,
         typer.Option(min=0, help="Rows to list (default: 40, or 10 for a flow); 0 lists all."),
@@ -76,7 +79,7 @@ def explain_command(
     as_json: Annotated[bool, typer.Option("--json", help="Explain BUNDLE as JSON.")] = False,
     budget: BudgetOption = DEFAULT_BUDGET,
 ) -> None:
-    """Show a bundle's history or a flow's slowest deliveries, or list the undelivered bundles."""
+    """Show a bundle's history or a flow's slowest deliveries, or list undelivered or late ones."""
     from lighttime.analysis.explain.trace import find_streams
     from lighttime.analysis.explain.undelivered import tabulate_undelivered
     from lighttime.analysis.finished_run import FinishedRun
@@ -88,6 +91,8 @@ def explain_command(
     outcomes += [Outcome.HELD] * held + [Outcome.REFUSED] * refused
     if bundle_id is not None and outcomes:
         raise InputError("--expired, --held and --refused list bundles; omit them or BUNDLE")
+    if late and (bundle_id is not None or outcomes):
+        raise InputError("--late lists the late bundles; omit BUNDLE, --expired, --held, --refused")
     if bundle_id is None and as_json:
         raise InputError("--json needs a BUNDLE; summary.json has the undelivered totals")
     if bundle_id is None and fragment is not None:
@@ -96,6 +101,11 @@ def explain_command(
     if bundle_id is None:
         row_count = 40 if limit is None else limit
         (run := FinishedRun(run_directory)).require_evidence()
+        if late:
+            from lighttime.analysis.explain.late import explain_late
+
+            print(explain_late(run, row_count, FAULT_BUDGET_SHARE * seconds))
+            return
         table = tabulate_undelivered(run, outcomes or list(Outcome), row_count)
         absence = "No bundle has that outcome." if outcomes else "No bundle is undelivered."
         print(table.format_text() if table.rows else absence)

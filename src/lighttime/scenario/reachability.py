@@ -1,12 +1,13 @@
-"""Warnings about flows that the planned contacts cannot deliver, whatever their volume."""
+"""Warnings about flows that the planned contacts cannot deliver, whatever the other traffic."""
 
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
-from lighttime.plan.model import Flow, IntArray, Plan, Policy
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
+from lighttime.plan.model import FloatArray, Flow, IntArray, Plan, Policy
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
 from lighttime.solvers.arrivals import FlowArrivals
@@ -29,6 +30,23 @@ def _spread_indexes(count: int, limit: int) -> IntArray:
     return np.arange(sample_count) * (count - 1) // max(1, sample_count - 1)
 
 
+class _CumulativeVolume:
+    """The bytes that the planned contacts of `links` can carry up to each time."""
+
+    def __init__(self, plan: Plan, links: Sequence[int]) -> None:
+        table = plan.contacts
+        rows = np.concatenate([np.arange(*table.offsets[link : link + 2]) for link in links])
+        times = np.concatenate([[0], table.start[rows], table.end[rows]]).clip(0, plan.end)
+        order = times.argsort(kind="stable")
+        rates = np.concatenate([[0], table.rate[rows], -table.rate[rows]])[order].cumsum()
+        self._seconds = times[order] / SECOND
+        self._sizes = np.append(0, (rates[:-1] / 8 * np.diff(self._seconds)).cumsum())
+
+    def measure_between(self, starts: IntArray, ends: IntArray) -> FloatArray:
+        sizes = np.interp(np.array([starts, ends]) / SECOND, self._seconds, self._sizes)
+        return np.asarray(sizes[1] - sizes[0])
+
+
 class _SourceChecker:
     """Checks flows with one source and equal policies, which share their route searches."""
 
@@ -36,6 +54,7 @@ class _SourceChecker:
         self, plan: Plan, flows: list[Flow], arrivals: FlowArrivals, sample_count: int
     ) -> None:
         self._plan = plan
+        self._volumes: dict[tuple[int, bool], _CumulativeVolume] = {}  # by node and `is_source`
         self._finder = arrivals.get_finder(flows[0])
         self._report_finder = arrivals.unrestricted
         samples = [
@@ -52,13 +71,18 @@ class _SourceChecker:
         self._arrivals = dict(zip(nodes, np.reshape(rows, (-1, len(nodes))).T, strict=True))
 
     def _check_latency(self, flow: Flow, routed_count: int) -> list[str]:
-        """Test the first submission after each sampled time; it cannot arrive any earlier."""
-        numbers = flow.count_before(self._times)
-        is_tested = (np.diff(numbers, append=NEVER) > 0) & (numbers < routed_count)
-        is_tested[is_tested] = ~flow.is_report(numbers[is_tested])
-        numbers = numbers[is_tested]
+        """Test the first submission after each sampled time; it cannot arrive any earlier.
+
+        If the rows of a list have deadlines of their own, it tests all of them.
+        """
+        numbers = np.unique(flow.count_before(self._times))
+        if flow.submissions and flow.submissions.deadlines is not None:
+            numbers = np.arange(numbers.min(), routed_count)
+        numbers = numbers[numbers < routed_count]
+        numbers = numbers[~flow.is_report(numbers)]
         times = flow.get_times(numbers)
-        latencies = self._arrivals[flow.destination.node][is_tested] - times
+        samples = self._times.searchsorted(times, "right") - 1
+        latencies = self._arrivals[flow.destination.node][samples] - times
         for key, limits in (
             ("lifetime", flow.get_lifetimes(numbers) - 1),
             ("deadline", flow.get_deadlines(numbers)),
@@ -71,6 +95,30 @@ class _SourceChecker:
                     f"{describe_duration(latencies[late].min())} to "
                     f"{describe_duration(latencies[slowest])} "
                     f"(the one at {describe_duration(times[slowest])})"
+                ]
+        return self._check_volume(flow, numbers)
+
+    def _check_volume(self, flow: Flow, numbers: IntArray) -> list[str]:
+        """Warn if the contacts of the source or destination are too short for a deadline."""
+        plan, source, destination = self._plan, flow.source.node, flow.destination.node
+        numbers = numbers[flow.get_deadlines(numbers) < flow.get_lifetimes(numbers)]
+        if source == destination or not len(numbers):
+            return []
+        times, deadlines = flow.get_times(numbers), flow.get_deadlines(numbers)
+        sizes = flow.get_sizes(numbers)
+        for node, is_source in ((source, True), (destination, False)):
+            if (node, is_source) not in self._volumes:
+                links = plan.get_outbound_links(node) if is_source else plan.get_inbound_links(node)
+                self._volumes[node, is_source] = _CumulativeVolume(plan, links)
+            volumes = self._volumes[node, is_source].measure_between(times, times + deadlines)
+            if len(late := np.flatnonzero((sizes > volumes + 1) & (times + deadlines < plan.end))):
+                first = late[0]
+                return [
+                    f"the deadline of {describe_duration(deadlines[first])} is too short for "
+                    f"{len(late)} of {len(numbers)} submissions tested; the one at "
+                    f"{describe_duration(times[first])} has {describe_size(sizes[first])}, and "
+                    f"{plan.nodes[node].name} can {'send' if is_source else 'receive'} only "
+                    f"{describe_size(int(volumes[first]))} by then"
                 ]
         return []
 
