@@ -1,5 +1,7 @@
 """What `--target` predicts. The latencies in comments were measured in the real programs."""
 
+import csv
+
 import pytest
 
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
@@ -17,13 +19,13 @@ def get_max_latencies(result):
     return {item.name: item.max_latency / SECOND for item in outcome.classes}
 
 
-def make_backlog_scenario(priority, size, deadline):
+def make_backlog_scenario(priority, size, deadline, other_flows=()):
     """An alarm comes at 20 s, behind 80 s of science."""
     science = make_flow("probe", "earth", name="science", size=size, priority=BULK)
     science |= {"count": 4_000_000 // size, "start": 3, "interval": 0.001}
     alarm = make_flow("probe", "earth", name="alarm", start=20, priority=priority)
     contacts = both_ways("probe", "earth", 10, 200, 400_000, 2)
-    return make_scenario(contacts, [alarm | {"deadline": deadline}, science])
+    return make_scenario(contacts, [alarm | {"deadline": deadline}, science, *other_flows])
 
 
 def list_windows(scenario, target, *assignments):
@@ -54,10 +56,42 @@ def test_ion_alarm_waits_for_two_bulk_bundles(tune):
 
 @pytest.mark.parametrize(("target", "priority"), [("hdtn", EXPEDITED), ("ion", BULK)])
 def test_alarm_without_a_higher_priority_waits_for_the_backlog(tune, target, priority):
-    result = tune(make_backlog_scenario(priority, 100_000, 15), target=target)
+    # These leave ION no unused priority for the alarm.
+    others = [make_flow("earth", "probe", priority=item) for item in (NORMAL, EXPEDITED)]
+    result = tune(make_backlog_scenario(priority, 100_000, 15, others), target=target)
     assert result.get_exit_status() == 3
     assert result.confirmation.late_count == 1
     assert 70 < get_max_latencies(result)["alarm"] < 100  # 80 s in HDTN
+
+
+def test_ion_meets_a_deadline_with_an_unused_priority(tune, tmp_path):
+    result = tune(make_backlog_scenario(BULK, 100_000, 15), target="ion")
+    assert result.get_exit_status() == 0
+    assert result.settings.routing.algorithm == "sabr"
+    rows = csv.DictReader((tmp_path / "ion/flows.csv").read_text().splitlines())
+    expected = [("normal", "0.1"), ("bulk", "0.0")]
+    assert [(row["priority"], row["class_of_service"]) for row in rows] == expected
+    assert any(note.endswith("the trials make alarm normal.") for note in result.notes)
+
+
+@pytest.mark.parametrize(
+    ("priority", "other_priority", "deadline", "expected"),
+    [
+        (NORMAL, BULK, 15, [EXPEDITED, NORMAL, BULK]),
+        (NORMAL, EXPEDITED, 15, [NORMAL, BULK, EXPEDITED]),
+        (BULK, NORMAL, 15, [NORMAL, BULK, EXPEDITED]),
+        (EXPEDITED, NORMAL, 15, [EXPEDITED, NORMAL, BULK]),
+        (NORMAL, BULK, 150, [NORMAL, NORMAL, BULK]),  # first in, first out suffices
+    ],
+)
+def test_ion_priorities_keep_their_stated_order(priority, other_priority, deadline, expected):
+    flows = [
+        make_flow("a", "b", start=20, priority=priority, deadline=deadline),
+        make_flow("a", "b", size=100_000, count=40, interval=0.001, priority=priority),
+        make_flow("a", "b", priority=other_priority),
+    ]
+    scenario = make_scenario(both_ways("a", "b", 10, 200, 400_000, 2), flows)
+    assert [flow.priority for flow in restrict_scenario(scenario, True).plan.flows] == expected
 
 
 @pytest.mark.parametrize("target", TARGETS)

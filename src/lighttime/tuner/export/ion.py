@@ -5,7 +5,8 @@ from dataclasses import replace
 from itertools import pairwise
 from typing import Final
 
-from lighttime.plan.constants import SECOND, UNLIMITED
+from lighttime.analysis.formatting import join_names
+from lighttime.plan.constants import PRIORITY_NAMES, SECOND, UNLIMITED
 from lighttime.plan.cursor import compute_volume
 from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR
 from lighttime.plan.model import Flow, Plan
@@ -121,9 +122,20 @@ _LOSSES: Final = [
 ]
 
 
+def _describe_priorities(model: ExportModel) -> list[str]:
+    """Name the flows whose priority differs from the scenario's, if any."""
+    changes = [
+        f"{flow.class_name} {PRIORITY_NAMES[priority]}"
+        for flow, priority in zip(model.plan.flows, model.trial_priorities, strict=True)
+        if priority != flow.priority
+    ]
+    text = "Deadlines: ION ignores them, so flows.csv and the trials make "
+    return [f"{text}{join_names(list(dict.fromkeys(changes)))}."] if changes else []
+
+
 def _count_priorities(model: ExportModel) -> int:
     """Return the factor for `max_sessions`, which is per priority; a span has one limit."""
-    return len({flow.priority for flow in model.plan.flows})
+    return len(set(model.trial_priorities))
 
 
 def _format_memory(model: ExportModel, node: ExportedNode) -> str:
@@ -287,11 +299,14 @@ def export_ion(model: ExportModel) -> Export:
             lifetime_paths[id(flow)] = path = f"lifetimes/{index}.txt"
             files[path] = lifetimes
 
+    priorities = dict(zip(map(id, plan.flows), model.trial_priorities, strict=True))
+
     def get_flow_columns(flow: Flow) -> dict[str, object]:
         return {
             "source_directory": f"node{plan.nodes[flow.source.node].number}",
             "destination_directory": f"node{plan.nodes[flow.destination.node].number}",
-            "class_of_service": f"0.{flow.priority}",  # no custody
+            "priority": PRIORITY_NAMES[priorities[id(flow)]],
+            "class_of_service": f"0.{priorities[id(flow)]}",  # no custody
             "lifetimes_file": lifetime_paths.get(id(flow), ""),
         }
 
@@ -321,4 +336,4 @@ def export_ion(model: ExportModel) -> Export:
     startup_seconds = _MIN_STARTUP_SECONDS + math.ceil(loading_seconds)
     ports_file = PortsFile(allocator.ports, "ion")
     files |= build_overlay(model, files, redirected_files, ports_file, startup_seconds)
-    return Export(files, [*COMMON_LOSSES, *_LOSSES], plan_losses)
+    return Export(files, [*COMMON_LOSSES, *_LOSSES, *_describe_priorities(model)], plan_losses)

@@ -91,6 +91,7 @@ class ExportModel:
 
     def __init__(self, plan: Plan, settings: Settings, trial_plan: Plan | None = None) -> None:
         self.plan = resolve_plan(plan, settings)
+        self.trial_priorities = [flow.priority for flow in (trial_plan or plan).flows]
         self.settings = settings
         self.bundles = build_bundle_mix(trial_plan or remove_storage_limits(self.plan), settings)
         hops = {(hop.source, hop.destination): hop for hop in build_hop_profiles(plan)}

@@ -233,6 +233,21 @@ class QueueModel(ABC):
             self._schedule_event(time + self._block_delay + contact.delay, action)
         self._schedule_event(time, partial(self._transmit_batch, node, hop))
 
+    def count_all_misses(self, max_event_count: int) -> float:
+        """Return the late or lost bundles, or infinity if that takes over `max_event_count`."""
+        for _ in range(max_event_count):
+            if not self._run_next_event():
+                return math.fsum(batch.count for batch in self._pending)
+        return math.inf
+
+    def _run_next_event(self) -> bool:
+        """Return False if no event can change the result."""
+        if not (self._events and self._pending and self._events[0][0] <= self._plan.end):
+            return False
+        self._now, _, action = heapq.heappop(self._events)
+        action()
+        return True
+
     def count_misses(self, deadline: float) -> Counter[tuple[int, int]]:
         """Return the late or lost bundles that have a deciding node, by flow index and that node.
 
@@ -241,11 +256,9 @@ class QueueModel(ABC):
         Raises:
             TimeoutError: `time.monotonic()` passed `deadline`.
         """
-        while self._events and self._pending and self._events[0][0] <= self._plan.end:
+        while self._run_next_event():
             if time.monotonic() > deadline:
                 raise TimeoutError
-            self._now, _, action = heapq.heappop(self._events)
-            action()
         misses: Counter[tuple[int, int]] = Counter()
         for batch in self._pending:
             if (node := batch.get_deciding_node()) >= 0:

@@ -14,6 +14,7 @@ from lighttime.scenario.intervals import select_rows
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.scenario.usable_time import change_schedule
+from lighttime.tuner.export.ion_priorities import assign_deadline_priorities
 
 
 def remove_storage_limits(plan: Plan) -> Plan:
@@ -63,4 +64,6 @@ def restrict_scenario(scenario: Scenario, has_priorities: bool) -> Scenario:
     )
     settings = structs.replace(scenario.settings, nodes={})
     scenario = replace(scenario, plan=plan, settings=settings, revisions=[])
-    return scenario if has_priorities else merge_queues(scenario)
+    if not has_priorities:
+        return merge_queues(scenario)
+    return replace(scenario, plan=assign_deadline_priorities(plan))
