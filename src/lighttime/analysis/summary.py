@@ -210,8 +210,15 @@ class Summary(msgspec.Struct, kw_only=True):
         has_all_bytes &= not self.green_missing_bytes
         return self.has_evidence and is_fully_offered and has_all_bytes
 
-    def get_exit_status(self, require_delivery: bool = False) -> int:
-        return choose_exit_status(self.has_passed, require_delivery and not self.is_fully_delivered)
+    @property
+    def is_on_time(self) -> bool:
+        """Whether every byte arrived, and by its deadline if it has one."""
+        return self.is_fully_delivered and not self.late_count
+
+    def get_exit_status(self, require_delivery: bool = False, require_on_time: bool = False) -> int:
+        is_undelivered = require_delivery and not self.is_fully_delivered
+        is_late = require_on_time and not self.is_on_time
+        return choose_exit_status(self.has_passed, is_undelivered or is_late)
 
 
 def choose_exit_status(has_passed: bool, lacks_required_delivery: bool) -> int:

@@ -17,7 +17,7 @@ from lighttime.analysis.summary import (
     read_summary,
     write_summary,
 )
-from lighttime.cli.options import RunArgument
+from lighttime.cli.options import RequireOnTimeOption, RunArgument
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_path, write_output
@@ -109,6 +109,7 @@ def audit_command(
     require_delivery: Annotated[
         bool, typer.Option("--require-delivery", help="Exit with 3 unless every byte arrived.")
     ] = False,
+    require_on_time: RequireOnTimeOption = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print the summary as JSON.")] = False,
 ) -> None:
     """Check the five promises against a run's ledger, and update its summary.json."""
@@ -132,4 +133,4 @@ def audit_command(
         except OSError as error:
             print(f"warning: cannot update summary.json: {error}", file=sys.stderr)
     print(msgspec.json.encode(summary).decode() if as_json else format_summary(summary))
-    raise typer.Exit(summary.get_exit_status(require_delivery))
+    raise typer.Exit(summary.get_exit_status(require_delivery, require_on_time))

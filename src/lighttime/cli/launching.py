@@ -21,7 +21,10 @@ EXIT_INCOMPLETE: Final = 1
 
 
 def launch_and_report(
-    launcher: Launcher, operation: Callable[[Launcher], None], require_delivery: bool = False
+    launcher: Launcher,
+    operation: Callable[[Launcher], None],
+    require_delivery: bool = False,
+    require_on_time: bool = False,
 ) -> None:
     """Call `operation(launcher)`, print the result and exit."""
     run_directory = launcher.run_directory
@@ -56,4 +59,4 @@ def launch_and_report(
         typer.echo(f"Stopped at {times}{', so the run is incomplete' if speed is None else ''}.")
         if speed is None:
             raise typer.Exit(EXIT_INCOMPLETE)
-    raise typer.Exit(summary.get_exit_status(require_delivery))
+    raise typer.Exit(summary.get_exit_status(require_delivery, require_on_time))

@@ -21,6 +21,12 @@ AssignmentsOption = Annotated[
 RequireDeliveryOption = Annotated[
     bool, typer.Option("--require-delivery", help="Exit with 3 unless every byte arrives.")
 ]
+RequireOnTimeOption = Annotated[
+    bool,
+    typer.Option(
+        "--require-on-time", help="Exit with 3 unless every byte arrives by its deadline."
+    ),
+]
 FormatOption = Annotated[
     str | None,
     typer.Option(

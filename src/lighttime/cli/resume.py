@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from lighttime.cli.launching import launch_and_report
-from lighttime.cli.options import RequireDeliveryOption, RunArgument
+from lighttime.cli.options import RequireDeliveryOption, RequireOnTimeOption, RunArgument
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 
@@ -32,6 +32,7 @@ def resume_command(
         ),
     ] = False,
     require_delivery: RequireDeliveryOption = False,
+    require_on_time: RequireOnTimeOption = False,
 ) -> None:
     """Continue a run after its launcher, a daemon or a host died. A stopped run cannot continue."""
     hosts_file = read_hosts_file(hosts_path) if hosts_path else None
@@ -39,4 +40,5 @@ def resume_command(
         Launcher(run_directory),
         lambda launcher: launcher.resume_run(hosts_file, run_id, force=force),
         require_delivery,
+        require_on_time,
     )

@@ -12,6 +12,7 @@ from lighttime.cli.options import (
     DurationOption,
     LoadOption,
     RequireDeliveryOption,
+    RequireOnTimeOption,
     ScenarioArgument,
     SettingsOption,
 )
@@ -44,6 +45,7 @@ def run_command(
         Path | None, typer.Option("--hosts", help="Place the nodes on the hosts in this file.")
     ] = None,
     require_delivery: RequireDeliveryOption = False,
+    require_on_time: RequireOnTimeOption = False,
     in_process: Annotated[
         bool, typer.Option("--in-process", help="Run all nodes in one process, stores in memory.")
     ] = False,
@@ -123,4 +125,5 @@ def run_command(
                 run_configs.pop(), hosts_file, in_process=in_process, preflight=preflight
             ),
             require_delivery,
+            require_on_time,
         )
