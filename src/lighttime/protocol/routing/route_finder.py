@@ -31,6 +31,7 @@ _REPAIR_LATENCIES: Final = 4
 _HOP_MARGIN: Final = 4 * SECOND
 _MIN_RISK_GAIN: Final = 4  # a detour must have 1/n of the risk
 _MIN_LOSS_COUNT: Final = 0.2  # of a bundle's segments, from which it is expected to need a repair
+_MAX_RESIDUAL: Final = 0.01  # of those segments, that one repair is expected to leave missing
 # After an outage, bundles return if that saves this time or 1/n of their remaining lifetime.
 _MIN_RETURN_GAIN: Final = 2 * HOUR
 _RETURN_GAIN_DIVISOR: Final = 8
@@ -436,7 +437,8 @@ class RouteFinder:
         if index == router.search.links.item(WINDOW_OFFSET, windows.item(LINK, hop.window) + 1):
             return hop.end
         end: int = windows.item(END, index)
-        # A detour may cost the deadline, so that window counts as a route if all of it is timely.
-        if self.has_deadlines and end + hop.latency <= expiry:
+        # A detour may cost the deadline, so that window counts as a route if one repair suffices.
+        residual_count = loss_count * router.losses.item(hop.first_row)
+        if self.has_deadlines and residual_count < _MAX_RESIDUAL and end + hop.latency <= expiry:
             return min(end, windows.item(START, index) + _REPAIR_LATENCIES * hop.latency)
         return end
