@@ -146,7 +146,8 @@ def create_lossy_run(directory, seed, *settings):
 
 
 def test_runs_that_differ_by_chance_are_not_ranked(tmp_path):
-    runs = [create_lossy_run(tmp_path / str(seed), seed) for seed in range(4)]
+    setting = "routing.algorithm=sabr"  # `balanced` repeats the blocks, and none is late
+    runs = [create_lossy_run(tmp_path / str(seed), seed, setting) for seed in range(4)]
     runs.sort(key=lambda run: run.summary.late_count)
     assert runs[0].summary.late_count < runs[-1].summary.late_count
     comparison = Comparison([runs[0], runs[-1]])

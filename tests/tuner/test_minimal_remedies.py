@@ -140,12 +140,13 @@ def test_budget_that_ends_during_the_reduction_is_stated(tune, advise, monkeypat
 
 
 def make_deadline_scenario():
-    """The first pass fits one product, and `routine` is queued first."""
+    """The first pass fits one product, and `routine` is queued first. `sabr` ignores deadlines."""
     contacts = both_ways("a", "b", 100, 160, 256_000) + both_ways("a", "b", 4000, 4060, 256_000)
     options = {"size": 1_200_000, "lifetime": 40_000}
     flows = [make_flow("a", "b", name="routine", **options)]
     flows.append(make_flow("a", "b", name="decisional", start=10, deadline=700, **options))
-    return make_scenario(contacts, flows, end=4200)
+    settings = ["routing.algorithm=sabr", "routing.orders_by_expiry=true"]
+    return make_scenario(contacts, flows, end=4200, settings=settings)
 
 
 def make_one_way_outage_scenario():
@@ -156,7 +157,7 @@ def make_one_way_outage_scenario():
 @pytest.mark.parametrize(
     ("scenario", "assignment"),
     [
-        (make_deadline_scenario(), "flows.decisional.lifetime=11 min 40 s"),
+        (make_deadline_scenario(), "routing.algorithm=balanced"),
         (make_one_way_outage_scenario(), "timers.policy=fixed"),
     ],
 )
@@ -179,8 +180,15 @@ def test_candidates_include_whole_submissions_and_the_smallest_fragments(size, e
     assert f"max_bundle_size={expected}" in list_assignments(candidates.protocol_settings)
 
 
+def test_lifetime_expresses_the_deadline_if_the_router_is_fixed(tune):
+    result = tune(make_deadline_scenario(), fixed_keys=["routing.*"])
+    assignments = list_assignments(item.change for item in result.changes)
+    assert "flows.decisional.lifetime=11 min 40 s" in assignments
+    assert result.get_exit_status() == 0
+
+
 def test_deferral_makes_room_for_the_traffic_that_missed(tune, tmp_path):
-    tune(make_deadline_scenario(), fixed_keys=["flows.*"])
+    tune(make_deadline_scenario(), fixed_keys=["flows.*", "routing.*"])
     assert (tmp_path / "remedies" / "deferred-products" / "request.txt").read_text() == (
         "defer 1 of 1 submissions of routine (1.2 MB): remove the flow\n"
     )
