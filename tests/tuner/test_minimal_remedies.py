@@ -140,12 +140,12 @@ def test_budget_that_ends_during_the_reduction_is_stated(tune, advise, monkeypat
 
 
 def make_deadline_scenario():
-    """The first pass fits one product, and `routine` is queued first. `sabr` ignores deadlines."""
+    """The first pass fits one product, and `routine` is queued first. `cgr` ignores deadlines."""
     contacts = both_ways("a", "b", 100, 160, 256_000) + both_ways("a", "b", 4000, 4060, 256_000)
     options = {"size": 1_200_000, "lifetime": 40_000}
     flows = [make_flow("a", "b", name="routine", **options)]
     flows.append(make_flow("a", "b", name="decisional", start=10, deadline=700, **options))
-    settings = ["routing.algorithm=sabr", "routing.orders_by_expiry=true"]
+    settings = ["routing.algorithm=cgr", "routing.orders_by_expiry=true"]
     return make_scenario(contacts, flows, end=4200, settings=settings)
 
 
