@@ -334,8 +334,8 @@ class RouteAssignment(Assignment):
             self.size = 0
         allocation.size = self.size
         allocation.sent_size += size
-        if allocation.route.quota is not None:
-            allocation.route.quota.charge_size(now, size)
+        if allocation.quota is not None:
+            allocation.quota.charge_size(now, size)
         if not self.size:
             self.cancel()
             if queue.size:

@@ -44,6 +44,7 @@ class Allocation(Volume):
         self.departure_limit = min(
             route.onward_limit, route.find_departure_limit(bundle.encoded_size)
         )
+        self.quota = route.quota  # that its bytes count against
         self.release_time = 0 if route.quota is None else route.quota.start
         # Bundles that expire before this have no timely route after the limit; -1 until known.
         self.fallback_arrival = -1
@@ -343,7 +344,9 @@ class ClassPlan:
             return None
         route.quota, route.latency = quota, whole_route.latency
         route.onward_limit = whole_route.find_departure_limit(bundle.encoded_size)
-        route.arrival = max(route.arrival, max(arrival, quota.arrival))
+        # Relays send bundles with deadlines ahead of the traffic that delays the quota's arrival.
+        arrival = arrival if self._has_deadlines else max(arrival, quota.arrival)
+        route.arrival = max(route.arrival, arrival)
         route.relay_capacity = min(route.measure_capacity(NEVER), size)
         return route
 
@@ -502,6 +505,12 @@ class ClassPlan:
 
     def _finish_plan(self) -> None:
         queue, allocations = self._queue, self.allocations
+        if self._has_deadlines and self.finder.priority != EXPEDITED:
+            # Other bundles would otherwise fill the quota of the same window in addition.
+            for quota in self._router.quotas.list_quotas(self._now, self.finder.destination):
+                for allocation in allocations:
+                    if quota.window == allocation.route.hops[0].window:
+                        allocation.quota = allocation.route.quota or quota
         # The first allocation is the one that the ledger names.
         for index, allocation in enumerate(allocations):
             if allocation.is_booked:
