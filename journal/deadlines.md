@@ -70,7 +70,7 @@ Late products of the two-rover plan, with the same samples of outages in each ro
 | Detours that treat the deadline as the expiry | 48 | |
 | Also repeat urgent blocks in idle airtime, and resend interrupted ones | 48 | 47 |
 
-The first two figures are without the science flows; with them, the first and last rows are the same. Release 0.4.0 itself,
+The middle row was measured without the science flows, which changed neither other row on those seeds. Release 0.4.0 itself,
 which samples outages differently, has 66 and 99. **The goal of half of that is missed.** Of the 95 late products, 83 belong to seven seeds that each have 8 or more. In
 the four that were traced, a pass or track of the only timely route was lost silently. Only a second copy on another route would help, and a node releases its copy
 at the first custody signal. Safer routes also concentrate the risk: in seed 0 both rovers choose the track that is lost, and 16 are late instead of 10.
