@@ -177,7 +177,8 @@ def test_only_a_difference_that_replays_confirm_is_ranked(tmp_path):
 
 def test_tie_on_one_seed_is_not_stated_as_equality(tmp_path):
     settings = {"short": "timers.margin=10s", "long": "timers.margin=10.1s"}
-    runs = [create_lossy_run(tmp_path / name, 0, text) for name, text in settings.items()]
+    router = "routing.algorithm=sabr"  # `balanced` repeats the blocks, and none is late
+    runs = [create_lossy_run(tmp_path / name, 0, router, text) for name, text in settings.items()]
     ranking = Comparison(runs).format_ranking()
     assert ranking.startswith("No run is clearly better.") and "One seed cannot" in ranking
 
