@@ -1,5 +1,8 @@
+from dataclasses import replace
 from itertools import accumulate
 from random import Random
+
+from msgspec import structs
 
 from lighttime.ledger.schema import CLIENT_STREAM, REPORT_STREAM
 from lighttime.plan.constants import DAY, EXPEDITED, MILLISECOND, NEVER
@@ -10,12 +13,19 @@ from lighttime.protocol.bp.report_subject import ReportSubject
 from tests.support.scenarios import both_ways, make_scenario
 
 CBOR_WIDTH_BOUNDARIES = [1, 23, 24, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32]
+PLAN = make_scenario(both_ways("rover", "earth", 0, 60)).plan
 
 
-def test_cached_report_size_equals_encoded_size():
-    encoder = BundleEncoder(make_scenario(both_ways("rover", "earth", 0, 60)).plan, 0)
+def draw_encoder(random):
+    numbers = random.sample(CBOR_WIDTH_BOUNDARIES, 2)
+    nodes = [structs.replace(node, number=numbers.pop()) for node in PLAN.nodes]
+    return BundleEncoder(replace(PLAN, nodes=nodes), random.randrange(2))
+
+
+def test_measured_report_size_equals_encoded_size():
     random = Random(0)
     for _ in range(2000):
+        encoder = draw_encoder(random)
         count, source_service, service, *fragment = random.choices(CBOR_WIDTH_BOUNDARIES, k=5)
         subject = ReportSubject(
             stream=random.choice([0, 999, make_stream(CLIENT_STREAM, 1, 0)]),
@@ -35,9 +45,9 @@ def test_cached_report_size_equals_encoded_size():
 
 
 def test_measured_bundle_size_equals_encoded_size():
-    encoder = BundleEncoder(make_scenario(both_ways("rover", "earth", 0, 60)).plan, 0)
     random = Random(0)
     for _ in range(2000):
+        encoder = draw_encoder(random)
         *services, lifetime_ms, offset = random.choices([0, *CBOR_WIDTH_BOUNDARIES], k=5)
         length, green_length, metadata_size = random.choices(
             [0, 0, *CBOR_WIDTH_BOUNDARIES[:7]], k=3
@@ -45,14 +55,15 @@ def test_measured_bundle_size_equals_encoded_size():
         endpoints = (0, services[0], 1, services[1], random.randrange(2), services[2])
         timing = (random.randrange(3650 * DAY), 0, lifetime_ms * MILLISECOND)
         lengths = (offset + length, offset, length, min(length, green_length))
-        header = Header(0, *endpoints, 1, *timing, *lengths, metadata=bytes(metadata_size))
+        header = Header(
+            0, *endpoints, random.randrange(3), *timing, *lengths, metadata=bytes(metadata_size)
+        )
         gaps = tuple(range(0, random.choice([0, 20, 3000]), 10))
         encoded = encoder.encode_bundle(header, 7, FIRST_CUSTODY_ID, 1, gaps, bytes(length))
         assert encoder.measure_bundle(header, gaps) == len(encoded)
 
 
 def test_measured_signal_size_equals_encoded_size():
-    encoder = BundleEncoder(make_scenario(both_ways("rover", "earth", 0, 60)).plan, 0)
     random = Random(0)
 
     def draw_ranges():
@@ -60,8 +71,9 @@ def test_measured_signal_size_equals_encoded_size():
         return list(accumulate(steps))
 
     for _ in range(200):
+        encoder = draw_encoder(random)
         scope = random.choices([0, *CBOR_WIDTH_BOUNDARIES], k=2)
-        origin = (0, 1, random.randrange(DAY), FIRST_SIGNAL_SEQUENCE, 1)
+        origin = (0, 1, random.randrange(DAY), FIRST_SIGNAL_SEQUENCE, random.randrange(1, 30))
         status = bytes(random.randrange(300))
         signal = SignalBundle(*origin, draw_ranges(), draw_ranges(), *scope, status)
         assert encoder.measure_signal(signal) == len(encoder.encode_signal(signal))

@@ -50,12 +50,18 @@ REASON_BLOCK_UNINTELLIGIBLE: Final = 8
 REPORT_UNFORWARDED: Final = 1  # the reporting node never forwarded this copy
 REPORT_CORRUPT: Final = 2  # the copy did not expire, but was damaged beyond repair
 
-MAX_CACHED_SIZES: Final = 4096
 SIGNAL_LIFETIME: Final = 7 * DAY
 SIGNAL_HOP_LIMIT: Final = 23
 MIN_EPOCH_MS: Final = 1 << 32  # DTN time on 2000-02-19
 FIRST_CUSTODY_ID: Final = 1 << 32
 FIRST_SIGNAL_SEQUENCE: Final = 1 << 59  # between the sequence numbers of flows and of clients
+
+# Encoded sizes in bytes. The head of an array of fewer than 24 items takes 1.
+_LARGE_INTEGER_SIZE: Final = 9  # from 2**32
+_TIMESTAMP_SIZE: Final = 1 + 2 * _LARGE_INTEGER_SIZE
+_CRC_SIZE: Final = 5
+# The bundle's start and break; the primary block's head, version, CRC type, timestamp and CRC.
+_FRAMING_SIZE: Final = 2 + 3 + _TIMESTAMP_SIZE + _CRC_SIZE
 
 
 def get_trailer_size(header: Header) -> int:
@@ -95,32 +101,15 @@ def _measure_integer(value: int) -> int:
     return 3 if value < 1 << 16 else 5 if value < 1 << 32 else 9
 
 
-def _measure_variable_fields(header: Header, gaps: tuple[int, ...]) -> tuple[int, int]:
-    """Return a code for the optional fields of `header`, and the size of those that vary.
+def _measure_block(block_type: int, data_size: int) -> int:
+    """Return the size of a block with `data_size` bytes of data and no CRC."""
+    # Its head, block number, flags and CRC type take 1 byte each.
+    return 4 + _measure_integer(block_type) + _measure_integer(data_size) + data_size
 
-    Bundles with the same nodes and code differ in encoded size exactly as that size does.
-    """
-    length: int = header.length
-    lifetime: int = header.lifetime
-    code = 0
-    size = measure_string_growth(length) + _measure_integer(lifetime // MILLISECOND)
-    size += _measure_integer(header.source_service) + _measure_integer(header.destination_service)
-    size += _measure_integer(header.report_to_service)
-    if length < header.total_length:
-        code |= 1
-        size += _measure_integer(header.offset) + _measure_integer(header.total_length)
-    if header.green_length:
-        code |= 2
-        size += measure_string_growth(len(_encode_gaps(header, gaps)))
-    if len(header.metadata):
-        code |= 4
-        size += measure_string_growth(len(header.metadata))
-    subject = header.subject
-    if subject is not None:
-        code |= (subject.source + 1) << 3
-        for value in (subject.count, subject.source_service, *subject.fragment):
-            size += _measure_integer(value)
-    return code, size
+
+def _get_flags(header: Header) -> int:
+    flags = FLAG_FRAGMENT if header.length < header.total_length else FLAG_DO_NOT_FRAGMENT
+    return flags | (FLAG_REPORT_DELETION if header.subject is None else FLAG_ADMINISTRATIVE)
 
 
 def _encode_signal_record(signal: SignalBundle) -> bytes:
@@ -200,8 +189,6 @@ class BundleEncoder:
     def __init__(self, plan: Plan, node: int) -> None:
         self._plan = plan
         self._node = node
-        self._fixed_sizes: dict[int, int] = {}
-        self._empty_signal_sizes: dict[int, int] = {}
 
     def encode_bundle(
         self,
@@ -224,17 +211,13 @@ class BundleEncoder:
             extensions.append((BLOCK_GREEN_GAPS, _encode_gaps(header, gaps)))
         if header.metadata:
             extensions.append((BLOCK_METADATA, header.metadata))
-        flags = FLAG_FRAGMENT if is_fragment else FLAG_DO_NOT_FRAGMENT
-        if header.subject is None:
-            flags |= FLAG_REPORT_DELETION
-        else:
-            flags |= FLAG_ADMINISTRATIVE
+        if header.subject is not None:
             payload = self._encode_status_report(header.subject)
             extensions.append((BLOCK_REPORT_COUNT, cbor2.dumps(header.subject.count)))
         created = get_creation_time(header, sequence)
         primary: list[object] = [
             7,
-            flags,
+            _get_flags(header),
             CRC_32C,
             self._make_endpoint(header.destination, header.destination_service),
             self._make_endpoint(header.source, header.source_service),
@@ -248,18 +231,29 @@ class BundleEncoder:
 
     def measure_bundle(self, header: Header, gaps: tuple[int, ...]) -> int:
         """Return the encoded size of the largest bundle of `header`."""
-        code, variable_size = _measure_variable_fields(header, gaps)
-        key = (code << STREAM_NODE_BITS | header.report_to) << STREAM_NODE_BITS | header.source
-        key = key << STREAM_NODE_BITS | header.destination
-        fixed_size = self._fixed_sizes.get(key)
-        if fixed_size is None:
-            if len(self._fixed_sizes) >= MAX_CACHED_SIZES:
-                self._fixed_sizes.clear()
-            sequence: int = 0 if header.table is None else header.table.first
-            empty = self.encode_bundle(header, sequence, FIRST_CUSTODY_ID, 0, gaps, b"")
-            size = len(empty) + measure_string_growth(header.length)
-            fixed_size = self._fixed_sizes[key] = size - variable_size
-        return fixed_size + variable_size
+        size = _FRAMING_SIZE + _measure_integer(_get_flags(header))
+        size += self._measure_endpoint(header.destination, header.destination_service)
+        size += self._measure_endpoint(header.source, header.source_service)
+        size += self._measure_endpoint(header.report_to, header.report_to_service)
+        size += _measure_integer(header.lifetime // MILLISECOND)
+        custody_type = BLOCK_CUSTODY
+        if header.length < header.total_length:
+            custody_type = BLOCK_FRAGMENT_CUSTODY
+            size += _measure_integer(header.offset) + _measure_integer(header.total_length)
+        custody_size = 2 + _LARGE_INTEGER_SIZE + self._measure_endpoint(self._node, 0)
+        size += _measure_block(custody_type, custody_size)
+        size += _measure_block(BLOCK_PRIORITY, 5 + _measure_integer(header.priority))
+        size += _measure_block(BLOCK_CUSTODY_DEPTH, 4)
+        if header.green_length:
+            size += _measure_block(BLOCK_GREEN_GAPS, len(_encode_gaps(header, gaps)))
+        else:
+            size += _CRC_SIZE
+        if len(header.metadata):
+            size += _measure_block(BLOCK_METADATA, len(header.metadata))
+        if header.subject is not None:
+            size += _measure_block(BLOCK_REPORT_COUNT, _measure_integer(header.subject.count))
+            size += measure_string_growth(len(self._encode_status_report(header.subject)))
+        return size + _measure_block(BLOCK_PAYLOAD, header.length)
 
     def encode_signal(self, signal: SignalBundle) -> bytes:
         primary: list[object] = [
@@ -280,16 +274,18 @@ class BundleEncoder:
         return _assemble_bundle(primary, extensions, _encode_signal_record(signal), True)
 
     def measure_signal(self, signal: SignalBundle) -> int:
-        sequences_size = _measure_disposition(signal.accepted) + _measure_disposition(
-            signal.refused
-        )
-        growth = measure_string_growth(3 + sequences_size)
-        growth += _measure_integer(signal.scope_start) + _measure_integer(signal.query_start)
-        growth += measure_string_growth(len(signal.status))
-        endpoints = signal.source << STREAM_NODE_BITS | signal.destination
-        if endpoints not in self._empty_signal_sizes:
-            self._empty_signal_sizes[endpoints] = len(self.encode_signal(signal)) - growth
-        return self._empty_signal_sizes[endpoints] + growth
+        """Return the length of the result of `encode_signal`."""
+        size = _FRAMING_SIZE + _measure_integer(FLAG_ADMINISTRATIVE | FLAG_DO_NOT_FRAGMENT)
+        size += self._measure_endpoint(signal.destination, 0)
+        size += self._measure_endpoint(signal.source, 0) + 3  # with dtn:none
+        size += _measure_integer(SIGNAL_LIFETIME // MILLISECOND)
+        size += _measure_block(BLOCK_HOP_COUNT, 2 + _measure_integer(signal.hop_count))
+        size += _measure_block(BLOCK_STORAGE_STATUS, len(signal.status))
+        scope_size = 1 + _measure_integer(signal.scope_start) + _measure_integer(signal.query_start)
+        size += _measure_block(BLOCK_SIGNAL_SCOPE, scope_size)
+        record_size = 3 + _measure_disposition(signal.accepted)
+        record_size += _measure_disposition(signal.refused)
+        return size + _measure_block(BLOCK_PAYLOAD, record_size) + _CRC_SIZE
 
     def _encode_status_report(self, subject: ReportSubject) -> bytes:
         sequence = make_sequence_number(subject.stream, subject.first)
@@ -304,6 +300,9 @@ class BundleEncoder:
 
     def _make_endpoint(self, node: int, service: int) -> list[object]:
         return [2, [self._plan.nodes[node].number, service]]
+
+    def _measure_endpoint(self, node: int, service: int) -> int:
+        return 3 + _measure_integer(self._plan.nodes[node].number) + _measure_integer(service)
 
     def _make_timestamp(self, created: int, sequence: int) -> list[int]:
         time: int = max(self._plan.epoch_ms, MIN_EPOCH_MS) + created // MILLISECOND
