@@ -1,11 +1,9 @@
 """The in-process driver: all nodes on one event queue, with stores in memory."""
 
-import gc
-
 from lighttime.emulator.frame import carries_signal
 from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger.schema import FAILED_PROCESS
-from lighttime.plan.garbage_collection import GC_THRESHOLDS
+from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.protocol.timers import Scheduler, Timer
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
@@ -45,13 +43,8 @@ class Simulation:
 
     def run_until(self, end: int) -> None:
         """Process all events up to and including plan time `end`."""
-        thresholds = gc.get_threshold()
-        # Each node may allocate as much between collections as in a process of its own.
-        gc.set_threshold(GC_THRESHOLDS[0] * len(self.nodes), *GC_THRESHOLDS[1:])
-        try:
+        with use_replay_thresholds(len(self.nodes)):
             self._run_events(end)
-        finally:
-            gc.set_threshold(*thresholds)
 
     def _run_events(self, end: int) -> None:
         queue = self._queue
@@ -106,6 +99,7 @@ class Simulation:
 
 def run_in_process(run_config: RunConfig) -> list[bytes]:
     """Replay the whole plan and return each node's ledger rows."""
-    simulation = Simulation(run_config)
-    simulation.run_until(run_config.plan.end)
-    return simulation.close()
+    with use_replay_thresholds(len(run_config.plan.nodes)):
+        simulation = Simulation(run_config)
+        simulation.run_until(run_config.plan.end)
+        return simulation.close()

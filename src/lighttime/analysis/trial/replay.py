@@ -11,6 +11,7 @@ from lighttime.analysis.trial.meter import OutcomeMeter
 from lighttime.analysis.trial.outcome import FirstMisses, Outcome
 from lighttime.emulator.in_process import Simulation
 from lighttime.plan.constants import UNLIMITED
+from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.plan.memory import get_resident_bytes
 from lighttime.scenario.run_config import RunConfig
 
@@ -53,6 +54,17 @@ def stream_replay(
     which that number ends the replay is deterministic.
     The limits are polled, because an exception from a signal handler aborts code compiled by mypyc.
     """
+    # The nodes are unreachable by the end of the context, so one collection frees them.
+    with use_replay_thresholds(len(run_config.plan.nodes)):
+        return _run_steps(run_config, limits, add_rows, drain_interval)
+
+
+def _run_steps(
+    run_config: RunConfig,
+    limits: ReplayLimits,
+    add_rows: Callable[[list[bytes]], int],
+    drain_interval: float,
+) -> TrialResult:
     end_time = time.monotonic() + limits.seconds
     simulation = Simulation(run_config)
     start_time = drain_time = time.monotonic()

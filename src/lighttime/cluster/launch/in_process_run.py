@@ -18,6 +18,7 @@ from lighttime.emulator.context import PHASE_CLOSED, PHASE_RUNNING
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger.export import export_ledgers
 from lighttime.plan.file_system import sync_tree
+from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.file_io import create_directory
 
@@ -50,22 +51,26 @@ def simulate_run(
     manifest = read_manifest(directory)
     state = HostState(directory, manifest.layout.run_id)
     run_config = load_run_config(state.input_directory)
-    with defer_interrupts():
-        simulation = Simulation(run_config)
-    capture_simulation(simulation, run_config, state.capture_directory)
-    status_time = 0.0
-    for step in range(_STEP_COUNT + 1):
+    with use_replay_thresholds(len(run_config.plan.nodes)):
         with defer_interrupts():
-            simulation.run_until(manifest.plan_end * step // _STEP_COUNT)
-        if time.monotonic() >= status_time:
-            status_time = time.monotonic() + _STATUS_INTERVAL_S
-            if stop_requested.is_set() or read_manifest(run_directory, state.run_id).is_stopping:
-                break
-            status = HostStatus(epoch=0, nodes=_read_statuses(simulation, PHASE_RUNNING))
-            state.write_snapshot(status.nodes)
-            on_status(build_run_status(run_directory, manifest, [status]))
-    with defer_interrupts():
-        ledgers = {node: [rows] for node, rows in enumerate(simulation.close())}
+            simulation = Simulation(run_config)
+        capture_simulation(simulation, run_config, state.capture_directory)
+        status_time = 0.0
+        for step in range(_STEP_COUNT + 1):
+            with defer_interrupts():
+                simulation.run_until(manifest.plan_end * step // _STEP_COUNT)
+            if time.monotonic() >= status_time:
+                status_time = time.monotonic() + _STATUS_INTERVAL_S
+                if (
+                    stop_requested.is_set()
+                    or read_manifest(run_directory, state.run_id).is_stopping
+                ):
+                    break
+                status = HostStatus(epoch=0, nodes=_read_statuses(simulation, PHASE_RUNNING))
+                state.write_snapshot(status.nodes)
+                on_status(build_run_status(run_directory, manifest, [status]))
+        with defer_interrupts():
+            ledgers = {node: [rows] for node, rows in enumerate(simulation.close())}
     read_manifest(run_directory, state.run_id)
     create_directory(state.ledger_directory)
     retry_on_full_disk(directory, lambda: export_ledgers(ledgers, state.ledger_directory))
