@@ -1,8 +1,11 @@
 import os
+import re
 import subprocess
 import sys
 
-from lighttime.plan.huge_pages import HUGE_PAGES_VARIABLE, find_code_pages
+import pytest
+
+from lighttime.plan.huge_pages import HUGE_PAGES_VARIABLE, find_code_pages, get_huge_page_size
 
 MAPS = b"""\
 00400000-0041f000 r--p 00000000 fe:00 1 /usr/bin/python3.11
@@ -31,11 +34,26 @@ assert read_code() == code
 print(len(pages), len(list_pages()))
 """
 
+COLLAPSE_SCRIPT = """
+import mmap, pathlib, re
+from lighttime.plan.huge_pages import HeapCollapser
+def get_megabytes(field):
+    rollup = pathlib.Path("/proc/self/smaps_rollup").read_text()
+    return int(re.search(field + r": +([0-9]+)", rollup)[1]) >> 10
+values = list(range(2_000_000))
+sparse = mmap.mmap(-1, 256 << 20, mmap.MAP_PRIVATE)
+sparse[:: 1 << 20] = bytes(range(256))
+huge_size, resident_size = get_megabytes("AnonHugePages"), get_megabytes("Rss")
+HeapCollapser().collapse_if_grown()
+print(huge_size, get_megabytes("AnonHugePages"), get_megabytes("Rss") - resident_size)
+assert values == list(range(2_000_000)) and sparse[:: 1 << 20] == bytes(range(256))
+"""
 
-def count_file_backed_pages(variable_value):
-    """Return the counts before and after the remapping, in a new interpreter."""
+
+def run_script(script, variable_value):
+    """Return the integers that `script` prints in a new interpreter."""
     environment = os.environ | {HUGE_PAGES_VARIABLE: variable_value}
-    output = subprocess.check_output([sys.executable, "-c", REMAP_SCRIPT], env=environment)
+    output = subprocess.check_output([sys.executable, "-c", script], env=environment)
     return tuple(map(int, output.split()))
 
 
@@ -46,7 +64,21 @@ def test_code_pages_exclude_writable_data_and_other_libraries():
 
 
 def test_remapping_preserves_the_code_and_can_be_disabled():
-    page_count, remaining_count = count_file_backed_pages("0")
+    page_count, remaining_count = run_script(REMAP_SCRIPT, "0")
     assert remaining_count == page_count
-    if os.path.exists("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size"):
-        assert count_file_backed_pages("1")[1] == 0
+    if get_huge_page_size():
+        assert run_script(REMAP_SCRIPT, "1")[1] == 0
+
+
+def test_collapse_covers_the_heap_and_skips_sparse_mappings():
+    kernel_version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+    if not get_huge_page_size() or kernel_version < (6, 1):
+        pytest.skip("the kernel cannot collapse huge pages")
+    _, huge_megabytes, added_megabytes = run_script(COLLAPSE_SCRIPT, "1")
+    assert huge_megabytes > 50
+    assert added_megabytes < 10
+
+
+def test_collapse_can_be_disabled():
+    initial_megabytes, huge_megabytes, _ = run_script(COLLAPSE_SCRIPT, "0")
+    assert huge_megabytes < initial_megabytes + 50

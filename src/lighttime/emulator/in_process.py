@@ -1,12 +1,19 @@
 """The in-process driver: all nodes on one event queue, with stores in memory."""
 
+from typing import Final
+
 from lighttime.emulator.frame import carries_signal
 from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger.schema import FAILED_PROCESS
+from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.garbage_collection import use_replay_thresholds
+from lighttime.plan.huge_pages import HeapCollapser
 from lighttime.protocol.timers import Scheduler, Timer
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
+
+_MIN_HUGE_HEAP_NODE_COUNT: Final = 200  # the state of fewer nodes gains nothing from huge pages
+_HEAP_CHECK_INTERVAL: Final = 10_000  # events
 
 
 def _needs_sync(node: EmulatedNode) -> bool:
@@ -31,6 +38,8 @@ class Simulation:
         self.nodes = [
             EmulatedNode(run_config, index, store) for index, store in enumerate(self.stores)
         ]
+        self._heap = HeapCollapser()
+        self._heap_check_count = 0 if len(self.nodes) >= _MIN_HUGE_HEAP_NODE_COUNT else UNLIMITED
         self._queue = Scheduler(0)
         self._wakeups = [Timer() for _ in self.nodes]  # their `order` is the node index
         for node in self.nodes:
@@ -64,6 +73,9 @@ class Simulation:
                     node = self.nodes[index] = node.create_successor(self.stores[index])
                 time = node.get_next_time()
             self.schedule_node(index, time)
+            if self.event_count >= self._heap_check_count:
+                self._heap_check_count += _HEAP_CHECK_INTERVAL
+                self._heap.collapse_if_grown()
         self.now = end
 
     def restart_node(self, index: int) -> None:
