@@ -1,0 +1,128 @@
+"""The proved limit against replays at the loads that `--load` creates."""
+
+import re
+from random import Random
+
+import pytest
+
+from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
+from lighttime.scenario.resolve import build_run_config
+from lighttime.solvers.bottleneck import assess_capacity
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.small_networks import make_random_relay_scenario, make_random_scenario
+
+# The first pass carries 120 kB, and the second 12 MB.
+PASSES = both_ways("a", "b", 0, 120, 8000, 1) + both_ways("a", "b", 1000, 2200, 80_000, 1)
+
+
+def assess_scenario(scenario):
+    run_config = build_run_config(scenario, payload_mode="virtual")
+    return assess_capacity(run_config.plan, run_config.actual, run_config.settings)
+
+
+def parse_limit(text):
+    """Return the least multiple of the traffic above which `text` says that data is lost."""
+    match = re.search(r"([\d.e-]+) times (?:the forecast|that fits)", text)
+    return float(match[1]) if match else 1.0
+
+
+def is_delivered(scenario, load):
+    run_config = build_run_config(scenario, payload_mode="virtual", load=load)
+    return measure_replay(run_config, ReplayLimits()).outcome.is_complete
+
+
+def make_list(urgent_size):
+    """Return 10 rows, of which only the second must use the first pass."""
+    rows = [(0, 10_000, 3000), (1, urgent_size, 500)]
+    rows += [(200 + index, 10_000, 3000) for index in range(8)]
+    return make_scenario(PASSES, [make_flow("a", "b", submissions=rows)])
+
+
+def make_backlog(backlog_size):
+    flows = [
+        make_flow("a", "b", submissions=[(0, backlog_size)], is_backlog=True),
+        make_flow("a", "b", submissions=[(10 * index, 10_000) for index in range(100)]),
+    ]
+    return make_scenario(PASSES, flows)
+
+
+@pytest.mark.parametrize(
+    ("scenario", "max_limit"),
+    [
+        pytest.param(make_list(100_000), 2.1, id="row-that-is-not-repeated"),
+        pytest.param(make_list(600_000), 1, id="row-that-is-omitted"),
+        pytest.param(make_backlog(9_000_000), 4.6, id="backlog-that-is-not-scaled"),
+        pytest.param(make_random_relay_scenario(Random(408)), 1, id="thinned-relay-flows"),
+        pytest.param(make_random_scenario(Random(397)), 1, id="thinned-flows"),
+    ],
+)
+def test_no_load_above_the_limit_delivers_everything(scenario, max_limit):
+    limit = parse_limit(assess_scenario(scenario).bottleneck)
+    assert limit <= max_limit
+    assert not any(is_delivered(scenario, factor * limit) for factor in (1.005, 1.1, 1.5))
+
+
+def test_overload_states_the_multiple_if_thinning_confirms_it():
+    scenario = make_scenario(PASSES, [make_flow("a", "b", count=303, size=100_000)])
+    text = assess_scenario(scenario).bottleneck
+    assert text == "a->b (12.1 MB), at the forecast traffic; at most 0.4 times that fits"
+
+
+def test_limit_names_no_path_through_a_node_without_transit():
+    contacts = both_ways("lander", "relay", 0, 100) + both_ways("relay", "rover", 200, 300, 8000)
+    contacts += both_ways("rover", "earth", 400, 500) + both_ways("relay", "earth", 900, 2000)
+    flows = [
+        make_flow("lander", "earth", size=1_000_000, lifetime=800),
+        make_flow("rover", "earth", size=1_250_000),
+        make_flow("earth", "rover"),
+    ]
+    text = assess_scenario(make_scenario(contacts, flows, non_transit=["rover"])).bottleneck
+    assert text.startswith("rover->earth") and "1 MB has no permitted route" in text
+
+
+@pytest.mark.parametrize(("planned_rate", "planned_size"), [(8000, 100_000), (800_000, 500_000)])
+def test_planned_bound_is_lower_only_if_the_actual_contacts_are_faster(planned_rate, planned_size):
+    planned, actual = (both_ways("a", "b", 0, 100, rate, 0) for rate in (planned_rate, 80_000))
+    scenario = make_scenario(planned, [make_flow("a", "b", size=500_000)], actual=actual)
+    assessment = assess_scenario(scenario)
+    assert (assessment.planned_bytes, assessment.actual_bytes) == (planned_size, 500_000)
+
+
+def make_random_lists(random):
+    """Return up to three short lists with log-normal sizes, and sometimes a backlog."""
+    contacts = []
+    for *ends, delay in (
+        ("rover", "relay", 0.01),
+        ("relay", "earth", 200),
+        ("lander", "relay", 0.01),
+        ("rover", "earth", 200),
+    ):
+        start = random.uniform(0, 500)
+        while start < 8000:
+            end = start + random.choice([100, 600])
+            contacts += both_ways(*ends, start, end, random.choice([2e4, 2e5]), delay)
+            start = end + random.uniform(300, 3000)
+
+    def draw_row():
+        time, size = random.uniform(0, 5000), int(random.lognormvariate(10.5, 1.3)) + 10
+        return time, size, random.choice([3000, 9000, 9000])
+
+    pairs = [("rover", "earth"), ("lander", "earth"), ("earth", "rover")][: random.randint(1, 3)]
+    flows = [
+        make_flow(*pair, submissions=sorted(draw_row() for _ in range(random.randint(2, 25))))
+        for pair in pairs
+    ]
+    if random.random() < 0.4:
+        rows = [(0, random.choice([300_000, 1_500_000]))]
+        flows.append(make_flow("relay", "earth", submissions=rows, is_backlog=True))
+    storage = {"relay": random.choice([3_000_000, 20_000_000])}
+    return make_scenario(contacts, flows, storage=storage, non_transit=["rover", "lander"])
+
+
+FITS_BY_CHANCE = pytest.mark.xfail(strict=True, reason="journal/bugs/list-fits-above-limit.md")
+
+
+@pytest.mark.parametrize("seed", [1000, 1001, 1002, pytest.param(1055, marks=FITS_BY_CHANCE)])
+def test_list_does_not_fit_just_above_its_limit(seed):
+    scenario = make_random_lists(Random(seed))
+    assert not is_delivered(scenario, 1.01 * parse_limit(assess_scenario(scenario).bottleneck))
