@@ -65,7 +65,7 @@ def find_residual_state(node: EmulatedNode) -> Iterator[str]:
     """Name each resource that is still in use. A drained network has none."""
     budget = node.agent.custodian.budget
     resources = [
-        ("storage", budget.used or any(budget.class_usage.values())),
+        ("storage", budget.used or any(account.usage for account in budget.accounts.values())),
         ("assemblies", node.agent.delivery._assemblies),
         ("payload extents", node.payloads.index._references),
         ("spools", node.payloads._spools),

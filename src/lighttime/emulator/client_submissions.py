@@ -333,7 +333,7 @@ class ClientSubmissions:
         node = self._node_loop.node
         size = node.agent.admission.choose_fragment_size(header)
         budget = node.agent.custodian.budget
-        stored_size = budget.get_stored_size() - budget.class_usage.get(LOCAL_CLASS, 0)
+        stored_size = budget.get_stored_size() - budget.get_usage(LOCAL_CLASS)
         size = self._fragment_sizer.limit_fragment_size(header, size, node.now, stored_size)
         return fragment_header(
             header, limit_to_relays(self._plan, source, offer.destination, offer.size, size)

@@ -139,14 +139,14 @@ class Advertiser(Timer):
         self._division.update_shares()
         return any(
             self._division.measure_space(self._span.peer, key, charge, budget.used)
-            < max(charge, budget.class_usage.get(key, 0))
+            < max(charge, budget.get_usage(key))
             for key, charge in self._list_classes()
         )
 
     def _list_classes(self) -> list[tuple[int, int]]:
         """Return the classes to advertise, each with the charge of a bundle."""
         peer = self._span.peer
-        shares = self._budget.shares.sizes
+        shares = self._budget.shares
         if shares is not self._shares:
             self._shares = shares
             forecast = self._division.forecast

@@ -2,6 +2,8 @@
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.fragments import choose_fragment_size
@@ -29,20 +31,30 @@ def find_largest_bundle(plan: Plan, max_bundle_size: int) -> int:
     return min(size, fragment_size) + BUNDLE_STORAGE_OVERHEAD
 
 
-class Allotment:
-    """Bytes by class, and the sum of those that the classes do not use."""
+@mypyc_attr(acyclic=True)
+class ClassAccount:
+    """The bytes that one class uses, and those that are allotted to it."""
 
-    def __init__(self, sizes: dict[int, int], usage: dict[int, int]) -> None:
-        self.sizes = sizes
-        self.unused_size = sum([max(0, size - usage.get(key, 0)) for key, size in sizes.items()])
+    def __init__(self) -> None:
+        self.usage = 0
+        self.share = 0
+        self.firm_share = 0  # the part of `share` that is not lent
+        self.floor = 0
+        self.blocked_count = 0  # of the next hops without credit for the class
 
-    def get_unused_size(self, storage_class: int, usage: int) -> int:
-        return max(0, self.sizes.get(storage_class, 0) - usage)
+    def measure_unused(self, allotted_size: int) -> int:
+        return max(0, allotted_size - self.usage)
 
-    def add_usage(self, storage_class: int, usage: int, size: int) -> None:
-        if self.sizes:
-            unused_size = self.sizes.get(storage_class, 0) - usage
-            self.unused_size += max(0, unused_size - size) - max(0, unused_size)
+
+_EMPTY_ACCOUNT: Final = ClassAccount()  # read-only
+
+
+def _measure_unused_change(balance: int, size: int) -> int:
+    """Return how the unused part of an allotment changes when its class adds `size` bytes.
+
+    `balance` is the allotment less the class's usage, and may be negative.
+    """
+    return max(0, balance - size) - max(0, balance)
 
 
 class StorageBudget:
@@ -68,12 +80,17 @@ class StorageBudget:
         self.used = 0  # includes `reserved_size`
         self.reserved_size = 0  # for open blocks
         self.peak = 0
-        self.class_usage: dict[int, int] = {}
-        self._blocked_counts: dict[int, int] = {}  # by class: the next hops without credit for it
+        self._source = ClassAccount()
+        self._local = ClassAccount()
+        self.accounts = {SOURCE_CLASS: self._source, LOCAL_CLASS: self._local}
         self.expedited_reserve = 0  # kept free for the expedited bundles that neighbors hold
         self.expedited_charge = 0  # of the largest of those; submissions leave only this
-        self.shares = self._firm_shares = Allotment({}, {})
-        self._floors = self._expedited_floors = Allotment({}, {})
+        self.shares: dict[int, int] = {}  # by class
+        self._floor_accounts: list[ClassAccount] = []
+        self._share_accounts: list[ClassAccount] = []
+        # The sums over all classes of the allotted bytes that they do not use.
+        self._unused_shares = self._unused_firm_shares = 0
+        self._unused_floors = self._unused_expedited_floors = 0
         self.expect_bundle(largest_bundle)
 
     def expect_bundle(self, charge: int) -> None:
@@ -123,20 +140,40 @@ class StorageBudget:
         """
         if source_share:
             space = self.measure_space(SOURCE_CLASS, False, 0, self.get_stored_size())
-            size = min(source_share, self.class_usage.get(SOURCE_CLASS, 0) + space)
+            size = min(source_share, self._source.usage + space)
             floors = floors | {SOURCE_CLASS: max(size, floors.get(SOURCE_CLASS, 0))}
-        expedited = {key: size for key, size in floors.items() if is_expedited_class(key)}
-        self._floors = Allotment(floors, self.class_usage)
-        self._expedited_floors = Allotment(expedited, self.class_usage)
+        for account in self._floor_accounts:
+            account.floor = 0
+        self._floor_accounts = []
+        self._unused_floors = self._unused_expedited_floors = 0
+        for storage_class, floor in floors.items():
+            account = self._open_account(storage_class)
+            self._floor_accounts.append(account)
+            account.floor = floor
+            self._unused_floors += account.measure_unused(floor)
+            if is_expedited_class(storage_class):
+                self._unused_expedited_floors += account.measure_unused(floor)
 
     def set_shares(self, shares: dict[int, int], firm_shares: dict[int, int]) -> None:
         """`firm_shares` are the parts of `shares` that are not lent."""
-        self.shares = Allotment(shares, self.class_usage)
-        self._firm_shares = Allotment(firm_shares, self.class_usage)
+        for account in self._share_accounts:
+            account.share = account.firm_share = 0
+        self.shares = shares
+        self._share_accounts = []
+        self._unused_shares = self._unused_firm_shares = 0
+        for storage_class, share in shares.items():
+            account = self._open_account(storage_class)
+            self._share_accounts.append(account)
+            account.share, account.firm_share = share, firm_shares.get(storage_class, 0)
+            self._unused_shares += account.measure_unused(share)
+            self._unused_firm_shares += account.measure_unused(account.firm_share)
 
     def add_blocked_hops(self, traffic_class: int, count: int) -> None:
         """Change the number of next hops without credit for `traffic_class` by `count`."""
-        self._blocked_counts[traffic_class] = self._blocked_counts.get(traffic_class, 0) + count
+        self._open_account(traffic_class).blocked_count += count
+
+    def get_usage(self, storage_class: int) -> int:
+        return self.accounts.get(storage_class, _EMPTY_ACCOUNT).usage
 
     def measure_space(
         self, storage_class: int, is_expedited: bool, charge: int, used: int, credit: int = 0
@@ -146,9 +183,9 @@ class StorageBudget:
         This is the only admission rule: for submissions, received blocks and bundles, and credit.
         `credit` is what the class may add regardless of the shares, because it was advertised.
         """
-        usage = self.class_usage.get(storage_class, 0)
-        source_usage = self.class_usage.get(SOURCE_CLASS, 0)
-        source_floor = self._floors.get_unused_size(SOURCE_CLASS, source_usage)
+        account, source = self.accounts.get(storage_class, _EMPTY_ACCOUNT), self._source
+        usage = account.usage
+        source_floor = source.measure_unused(source.floor)
         free_size = self.capacity - used
         open_size = max(0, used - self.get_stored_size())
         if storage_class == LOCAL_CLASS:
@@ -164,9 +201,9 @@ class StorageBudget:
             headroom * (LENT_HEADROOM_FACTOR - 1) if is_submission and self.full_peers else 0
         )
         free_size -= headroom + lent_size
-        floor = self._floors.get_unused_size(storage_class, usage)
-        other_floors = self._floors.unused_size - floor
-        expedited_floors = self._expedited_floors.unused_size
+        floor = account.measure_unused(account.floor)
+        other_floors = self._unused_floors - floor
+        expedited_floors = self._unused_expedited_floors
         if is_submission:  # a refusal is final, so a submission disregards the shares
             kept_size = expedited_size = expedited_floors
             if not is_expedited:
@@ -177,21 +214,20 @@ class StorageBudget:
             return max(max(0, free_size - kept_size), min(floor, floor_space))
         floor_space = free_size - source_floor
         # The credits of several neighbors overlap, so they must not include the source's share.
-        source_share = self._firm_shares.get_unused_size(SOURCE_CLASS, source_usage)
+        source_share = source.measure_unused(source.firm_share)
         space = free_size - max(source_floor, source_share)
         if is_expedited:  # lower priorities wait behind it, so they could not use their floors
             space -= expedited_floors - floor
-            space -= self._floors.get_unused_size(LOCAL_CLASS, self.class_usage.get(LOCAL_CLASS, 0))
+            space -= self._local.measure_unused(self._local.floor)
         else:
             space -= self.expedited_reserve + max(other_floors - source_floor, self.reserve - floor)
             floor_space -= max(self.expedited_reserve, expedited_floors)
-        shares, firm_shares = self.shares, self._firm_shares
-        share = shares.get_unused_size(storage_class, usage)
-        kept_size = firm_shares.unused_size - firm_shares.get_unused_size(storage_class, usage)
+        share = account.measure_unused(account.share)
+        kept_size = self._unused_firm_shares - account.measure_unused(account.firm_share)
         if not is_expedited:
             # A blocked class would not free a loan before its lender needs the storage.
-            divisor = 1 if self._blocked_counts.get(storage_class, 0) else LENDING_DIVISOR
-            lendable_size = shares.unused_size - share - kept_size
+            divisor = 1 if account.blocked_count else LENDING_DIVISOR
+            lendable_size = self._unused_shares - share - kept_size
             kept_size += self.reserve + lendable_size // divisor
             if lendable_size:  # a loan takes a class to at most half of the store
                 kept_size = max(kept_size, free_size + usage - self.capacity // 2)
@@ -209,11 +245,11 @@ class StorageBudget:
         space = self.measure_space(SOURCE_CLASS, is_expedited, bundle_charge, self.used)
         if space >= charge:
             return space // charge
-        usage = self.class_usage.get(SOURCE_CLASS, 0)
+        usage = self._source.usage
         if charge <= usage or (self.full_peers and self.used):
             return 0
         if usage:
-            charge += max(self.headroom, bundle_charge) + self._floors.sizes.get(LOCAL_CLASS, 0)
+            charge += max(self.headroom, bundle_charge) + self._local.floor
         return int(charge <= self.get_free_size())
 
     def can_reserve(self, priority: int, charge: int) -> bool:
@@ -232,13 +268,24 @@ class StorageBudget:
         self._add_used(size)
 
     def add_usage(self, storage_class: int, size: int) -> None:
-        usage = self.class_usage.get(storage_class, 0)
-        self.class_usage[storage_class] = usage + size
+        account = self._open_account(storage_class)
+        usage = account.usage
+        account.usage = usage + size
         self._add_used(size)
-        self.shares.add_usage(storage_class, usage, size)
-        self._firm_shares.add_usage(storage_class, usage, size)
-        self._floors.add_usage(storage_class, usage, size)
-        self._expedited_floors.add_usage(storage_class, usage, size)
+        self._unused_shares += _measure_unused_change(account.share - usage, size)
+        self._unused_firm_shares += _measure_unused_change(account.firm_share - usage, size)
+        floor_change = _measure_unused_change(account.floor - usage, size)
+        self._unused_floors += floor_change
+        if is_expedited_class(storage_class):
+            self._unused_expedited_floors += floor_change
+
+    def _open_account(self, storage_class: int) -> ClassAccount:
+        if storage_class == SOURCE_CLASS:
+            return self._source
+        account = self.accounts.get(storage_class)
+        if account is None:
+            account = self.accounts[storage_class] = ClassAccount()
+        return account
 
     def _update_limit(self) -> None:
         client_charge = max([self._small_client_charge, *self._client_counts])

@@ -129,7 +129,7 @@ class StorageDivision:
         if is_expedited or key == LOCAL_CLASS or not self.requests.by_peer:
             return space
         time = self._context.now - self.forecast.get_period()
-        usage = self._budget.class_usage.get(key, 0)
+        usage = self._budget.get_usage(key)
         kept_size = min(
             self.requests.measure_starved(key, peer, time), (usage + space) // STARVED_DIVISOR
         )
@@ -181,9 +181,9 @@ class StorageDivision:
         charges, sizes = self._sum_requests()
         needs = self._forecast_shares.copy()
         for key, size in sizes.items():
-            needs[key] = max(needs.get(key, 0), size + budget.class_usage.get(key, 0))
+            needs[key] = max(needs.get(key, 0), size + budget.get_usage(key))
         firm_needs = self._firm_needs.copy()
-        own_size = budget.class_usage.get(SOURCE_CLASS, 0)
+        own_size = budget.get_usage(SOURCE_CLASS)
         firm_needs[SOURCE_CLASS] = own_size + firm_needs.get(SOURCE_CLASS, 0)
         firm_shares = share_fairly(budget.shared_limit // 2, firm_needs)
         set_floors(budget, self.forecast, charges, firm_shares[SOURCE_CLASS])
