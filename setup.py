@@ -4,6 +4,7 @@ The compiled modules give the same results about twice as fast (journal/compilat
 installs are not compiled, nor are builds with LIGHTTIME_COMPILE=0.
 """
 
+import gc
 import os
 import re
 import shutil
@@ -138,6 +139,7 @@ class ParallelBuild(build_ext):
                 return list(pool.map(lambda path: compile_serially([path], **options)[0], sources))
 
         self.compiler.compile = compile_in_parallel
+        self.parallel = len(os.sched_getaffinity(0))  # each module has a small extension too
         super().build_extensions()
 
 
@@ -172,6 +174,7 @@ if is_compiled and can_compile():
         debug_level="0",
         group_name="lighttime_compiled",
     )
+    gc.freeze()  # collecting mypyc's data at exit takes 20 s
     remove_acyclic_trashcans(list(map(Path, extensions[0].sources)))
     # The first extension has all the code, which `plan/huge_pages.py` remaps in pages of 2 MiB.
     extensions[0].extra_link_args.append("-Wl,-z,max-page-size=0x200000")
