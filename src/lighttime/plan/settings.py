@@ -1,6 +1,6 @@
 """Protocol and model settings. `None` means that the value is derived from the plan."""
 
-from typing import Annotated
+from typing import Annotated, Literal, get_args
 
 import msgspec
 from msgspec import Meta
@@ -12,6 +12,7 @@ PositiveDuration = Annotated[int, Meta(gt=0, extra={"unit": "duration"})]
 Size = Annotated[int, Meta(gt=0, extra={"unit": "size"})]
 Count = Annotated[int, Meta(ge=0)]
 PositiveCount = Annotated[int, Meta(gt=0)]
+Planner = Literal["auto", "quotas", "reservations", "none"]
 
 
 class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -22,6 +23,12 @@ class RoutingSettings(Section, frozen=True):
     algorithm: Annotated[str, Meta(extra={"unit": "router"})] = "balanced"
     hop_cost: Duration | None = None  # `balanced` only: the time that one more hop must save
     orders_by_expiry: bool = False  # `cgr` only: its queues are otherwise first in, first out
+    planner: Planner = "auto"  # `balanced` only: how the forecast is planned before the run
+
+    def list_other_planners(self) -> list[str]:
+        """Return the values of `planner` that could change the routes, other than "auto"."""
+        names = get_args(Planner) if self.algorithm == "balanced" else ()
+        return [name for name in names if name not in ("auto", self.planner)]
 
 
 class TimerSettings(Section, frozen=True):

@@ -11,6 +11,7 @@ from operator import itemgetter
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lighttime.plan.model import FloatArray, Flow, IntArray
 from lighttime.protocol.routing.graph import DELAY
@@ -49,7 +50,6 @@ class PathFlow:
     sizes: FloatArray
     offsets: IntArray
     arcs: IntArray  # the transmission arcs in order, and the storage arcs that can be full
-    value: float  # once the remaining overloads are removed
     upper_bound: float  # on the value of any flow
     arc_prices: FloatArray  # that prove `upper_bound`
     path_costs: FloatArray  # of each demand's cheapest path at those prices; inf without a path
@@ -68,6 +68,34 @@ def split_demands(vertices: Vertices, flows: list[Flow]) -> Demands:
     first, end = -(((start + lifetime)[part] - bounds) // interval[part])
     table = np.array([index[part], first, end - first, origins[part], deadlines])[:, first < end]
     return Demands(*table[:, table[-1].argsort(kind="stable")])
+
+
+def _split_listed_flow(vertices: Vertices, flow: Flow) -> Demands:
+    numbers = np.arange(flow.count_submissions(flow.end))
+    times = flow.get_times(numbers)
+    origins = vertices.find_vertices(vertices.get_origin(flow), times)
+    deadlines = vertices.find_vertices(flow.destination.node, times + flow.get_lifetimes(numbers))
+    first = np.flatnonzero(np.diff(origins, prepend=-1) | np.diff(deadlines, prepend=-1))
+    counts = np.diff(first, append=len(numbers))
+    return Demands(np.zeros_like(first), first, counts, origins[first], deadlines[first])
+
+
+def split_traffic(vertices: Vertices, flows: list[Flow]) -> tuple[Demands, IntArray]:
+    """Return the demands of `flows`, whether periodic or listed, and the bytes of each."""
+    tables = []
+    for index, flow in enumerate(flows):
+        part = (
+            _split_listed_flow(vertices, flow)
+            if flow.submissions
+            else split_demands(vertices, [flow])
+        )
+        sizes = flow.sum_sizes(part.first + part.count) - flow.sum_sizes(part.first)
+        tables.append(
+            (sizes, part.flow + index, part.first, part.count, part.origin, part.deadline)
+        )
+    table = np.hstack(tables)
+    sizes, *columns = table[:, table[-1].argsort(kind="stable")]
+    return Demands(*columns), sizes
 
 
 def find_signal_times(
@@ -96,7 +124,8 @@ class PathFlowSolver:
     """Maximizes the sum over delivered bytes of `demand_values` less their path's `arc_costs`.
 
     The bytes on a transmission arc occupy the sender's storage until the arc's `signal_times`.
-    The program has one row per arc, followed by one per demand.
+    A path must end after an arc that `is_final`. The program has one row per arc, followed by one
+    per demand.
     """
 
     def __init__(
@@ -107,6 +136,7 @@ class PathFlowSolver:
         demands: Demands,
         demand_sizes: IntArray | FloatArray,
         demand_values: FloatArray,
+        is_final: NDArray[np.bool_] | None = None,
     ) -> None:
         self._arc_count = len(graph.tail)
         self._arc_costs = arc_costs
@@ -114,7 +144,8 @@ class PathFlowSolver:
         self._held_rows = _find_held_rows(graph, signal_times)
         is_row = (graph.window != STORAGE_ARC) | (graph.capacity < demand_sizes.sum())
         inbound = graph.head.argsort(kind="stable")
-        self._arcs = np.array([graph.tail, graph.head, is_row, *self._held_rows, inbound])
+        is_final = np.zeros_like(is_row) if is_final is None else is_final
+        self._arcs = np.array([graph.tail, graph.head, is_row, *self._held_rows, inbound, is_final])
         indexes = np.arange(len(graph.vertices.keys) + 1)
         offsets = graph.head[inbound].searchsorted(indexes)
         by_time = graph.vertices.get_start_times(indexes[:-1]).argsort(kind="stable")
@@ -132,12 +163,46 @@ class PathFlowSolver:
         self._offsets = np.zeros(1, dtype=np.int64)
         self._values = self._sizes = np.empty(0)
 
-    def solve_flow(self, max_row_count: float = np.inf) -> PathFlow:
-        """Stop early once the paths' rows, summed over the rounds, exceed `max_row_count`."""
-        value, row_count = 0.0, 0
+    def may_deliver_all(self, round_count: int, max_gap: float) -> bool:
+        """Return whether `round_count` rounds lower the upper bound by at most `max_gap` of it."""
+        min_value = (1 - max_gap) * self._compute_dual()[0]
+        for _ in range(round_count // _ROUNDS_PER_CHECK):
+            self._run_rounds()
+            if self._compute_dual()[0] < min_value:
+                return False
+            if self._compute_feasible_value() >= min_value:
+                break
+        return True
+
+    def solve_flow(self, max_row_count: float, max_gap: float = _MAX_RELATIVE_GAP) -> PathFlow:
+        """Iterate until the value is within the fraction `max_gap` of the upper bound.
+
+        Stop early once the paths' rows, summed over the rounds, exceed `max_row_count`.
+        """
+        row_count = 0
         dual = self._compute_dual()
         load_limit = self._compute_load_limit(*dual[1:])
-        for index in range(1, _MAX_ROUND_COUNT + 1):
+        for _ in range(_MAX_ROUND_COUNT // _ROUNDS_PER_CHECK):
+            row_count += self._run_rounds()
+            new_dual = self._compute_dual()
+            dual = min(dual, new_dual, key=itemgetter(0))
+            load_limit = min(load_limit, self._compute_load_limit(*new_dual[1:]), key=itemgetter(0))
+            is_optimal = self._compute_feasible_value() >= (1 - max_gap) * dual[0]
+            if is_optimal or row_count > max_row_count:
+                break
+        return PathFlow(
+            self._rows[self._offsets[:-1]] - self._arc_count,
+            self._compute_feasible_sizes(),
+            self._offsets - np.arange(len(self._offsets)),
+            self._rows[self._rows < self._arc_count],
+            *dual,
+            *load_limit,
+        )
+
+    def _run_rounds(self) -> int:
+        """Run `_ROUNDS_PER_CHECK` rounds, and return the paths' rows, summed over them."""
+        row_count = 0
+        for index in range(1, _ROUNDS_PER_CHECK + 1):
             self._replace_unused_paths(slice(index % _GROUP_COUNT, None, _GROUP_COUNT))
             paths = (self._offsets, self._rows, self._values, self._sizes)
             improve_path_sizes(
@@ -145,23 +210,7 @@ class PathFlowSolver:
             )
             self._prices = (self._prices + _PRICE_STEP * self._penalties * self._excess).clip(0)
             row_count += len(self._rows)
-            if not index % _ROUNDS_PER_CHECK:
-                new_dual = self._compute_dual()
-                dual = min(dual, new_dual, key=itemgetter(0))
-                new_limit = self._compute_load_limit(*new_dual[1:])
-                load_limit = min(load_limit, new_limit, key=itemgetter(0))
-                value = self._compute_feasible_value()
-                if value >= (1 - _MAX_RELATIVE_GAP) * dual[0] or row_count > max_row_count:
-                    break
-        return PathFlow(
-            self._rows[self._offsets[:-1]] - self._arc_count,
-            self._sizes,
-            self._offsets - np.arange(len(self._offsets)),
-            self._rows[self._rows < self._arc_count],
-            value,
-            *dual,
-            *load_limit,
-        )
+        return row_count
 
     def _find_paths(self, group: slice, max_costs: FloatArray) -> tuple[FloatArray, IntArray]:
         """Return the `costs` and `lengths` of `find_cheapest_paths` for the demands in `group`."""
@@ -218,21 +267,12 @@ class PathFlowSolver:
         return float(capacity @ prices) / cost if cost else np.inf, prices
 
     def _compute_feasible_value(self) -> float:
-        """Return the value of the paths, each scaled down by the overload of its worst row."""
+        return float((self._values * self._compute_feasible_sizes()).sum())
+
+    def _compute_feasible_sizes(self) -> FloatArray:
+        """Return the sizes of the paths, each scaled down by the overload of its worst row."""
         overloads = 1 + self._excess.clip(0) / self._capacity.clip(1)
-        sizes = self._sizes / np.maximum.reduceat(overloads[self._rows], self._offsets[:-1])
-        return float((self._values * sizes).sum())
-
-
-def measure_unconfirmed_loads(
-    graph: TimeExpandedGraph, signal_times: IntArray, load: IntArray
-) -> IntArray:
-    """Return the bytes of `load` that each storage arc holds after their transmission."""
-    first, end = _find_held_rows(graph, signal_times)
-    changes = np.zeros(len(load) + 1, dtype=np.int64)
-    np.add.at(changes, first, load)
-    np.subtract.at(changes, end, load)
-    return changes.cumsum()[:-1]
+        return self._sizes / np.maximum.reduceat(overloads[self._rows], self._offsets[:-1])
 
 
 def _find_held_rows(graph: TimeExpandedGraph, signal_times: IntArray) -> IntArray:

@@ -14,6 +14,7 @@ _IS_ROW: Final = 2
 _HELD_FIRST: Final = 3
 _HELD_END: Final = 4
 _INBOUND_ARC: Final = 5  # the arcs in order of their heads
+_IS_FINAL: Final = 6  # the arc must lead to a sink
 
 # Fields of the `demands` table. A path leads from ORIGIN to a vertex from FIRST_SINK to LAST_SINK.
 _ORIGIN: Final = 0
@@ -72,7 +73,9 @@ def find_cheapest_paths(
             for column in range(vertices[_INBOUND_FIRST, vertex], vertices[_INBOUND_END, vertex]):
                 arc = arcs[_INBOUND_ARC, column]
                 tail, distance = arcs[_TAIL, arc], distances[vertex] + arc_costs[arc]
-                if distance < distances[tail]:
+                if distance < distances[tail] and (
+                    next_arcs[vertex] < 0 or not arcs[_IS_FINAL, arc]
+                ):
                     distances[tail], next_arcs[tail] = distance, arc
                     pending_count += 1 - is_pending[tail]
                     is_pending[tail] = 1

@@ -1,267 +1,257 @@
-"""Contact quotas for `balanced`: minimum-cost flows of the forecast traffic.
+"""Contact quotas for `balanced`, from a path flow of the forecast (journal/one-planner.md)."""
 
-Destinations are solved in sequence, each on the residual capacity of the earlier ones: expedited
-traffic first, then by ascending load.
-"""
-
-from collections import defaultdict
-from collections.abc import Callable, Iterator
+from bisect import bisect_right
+from functools import partial
 from itertools import chain
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
+from msgspec import structs
 
-from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, MINUTE, NEVER
+from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER, SECOND
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
+from lighttime.protocol.custody.signal_relay import MAX_DIRECT_WAIT, SELECTIVE_DIRECT_WAIT
 from lighttime.protocol.routing.graph import (
     DELAY,
     END,
     LINK,
-    MAX_VOLUME,
     START,
+    WINDOW_OFFSET,
     compute_window_volumes,
 )
 from lighttime.protocol.routing.search import RouteSearch
-from lighttime.solvers.contention import estimate_contention
+from lighttime.solvers.capacity import list_permitted_arcs
 from lighttime.solvers.expansion import (
     STORAGE_ARC,
     TimeExpandedGraph,
+    Vertices,
     choose_vertices,
-    count_offered_bytes,
     expand_plan,
+    find_release_times,
     group_flows_by_destination,
 )
-from lighttime.solvers.schedule import (
-    MIN_SUBMISSION_COUNT,
-    build_schedule,
-    measure_unconfirmed_copies,
+from lighttime.solvers.path_flow import (
+    Demands,
+    PathFlow,
+    PathFlowSolver,
+    find_signal_times,
+    split_traffic,
 )
 
-# Larger plans get no quotas, and further destinations none once the arcs add up to the limit.
-_MAX_WINDOW_COUNT: Final = 40_000
-_MAX_TOTAL_ARC_COUNT: Final = 200_000
-# The solver's time grows faster than the vertex count, and a finer graph delivers no more.
+# The vertex count stays in this range while that leaves a vertex for every few windows.
+_VERTEX_COUNT_RANGE: Final = (1500, 10_000)
 _VERTICES_PER_WINDOW: Final = 4
-_MIN_VERTEX_COUNT: Final = 1500
-_MAX_VERTEX_COUNT: Final = 10_000
+_MAX_WINDOWS_PER_VERTEX: Final = 4
 _MAX_GRID_COUNT: Final = 150
-_MIN_SUBMISSIONS_PER_FLOW: Final = 10
-_MAX_FRAGMENT_COUNT: Final = 8
-_MIN_CONTENTION: Final = 0.02
-# If this many times the traffic fits, quotas cost more latency than they save.
-_MIN_HEADROOM: Final = 2
-_MAX_COPY_DIVISOR: Final = 2  # unconfirmed copies in over 1/n of a store make a flow inaccurate
-_COST_UNIT: Final = 2 * MINUTE  # the latency that costs as much as one hop
-_TYPICAL_HOP_COUNT: Final = 3
-_DEPTH: Final = 3  # the field of "reservations" that counts the earlier hops
+_MAX_ARC_DESTINATION_COUNT: Final = 200_000
+_MAX_DEMANDS_PER_VERTEX: Final = 8
+_MAX_ROWS_PER_ARC: Final = 40_000  # limits the solver's time
+_MAX_RELATIVE_GAP: Final = 0.002
+_AMPLE_LOAD_ROUND_COUNT: Final = 128
+
+_DEADLINE_MARGIN: Final = 30 * SECOND
+_MAX_SIGNAL_MARGIN: Final = 90 * SECOND
+_MARGINS_PER_ROUND_TRIP: Final = 10
+_FULL_SHARE: Final = 0.98  # of an arc's capacity, because the loads are approximate
+
+# A delivered bulk byte has the value 1.
+_VALUE_PER_PRIORITY: Final = 0.5
+_HOP_COST: Final = 0.01
+_PLAN_DURATION_COST: Final = 0.05
+_TIE_BREAKING_COST: Final = 1e-9  # per hop, where only the delivered bytes count
+
+_FIELD_COUNT: Final = 7
+
+
+class _Traffic(NamedTuple):
+    """Per demand: its encoded bytes, its priority and the expiry of its first submission."""
+
+    demands: Demands
+    sizes: IntArray
+    priorities: IntArray
+    expiries: IntArray
 
 
 def build_quota_tables(
-    plan: Plan,
-    settings: Settings,
-    search: RouteSearch,
-    build_reservations: Callable[[], dict[str, IntArray]],
+    plan: Plan, settings: Settings, search: RouteSearch, ample_load: float = np.inf
 ) -> dict[str, IntArray]:
-    """Return "forecast" and "quotas"; nothing without congestion.
-
-    Where the flow is replaced, `build_reservations` is preferred if it reserves all of few
-    submissions.
-    """
-    windows = search.windows
-    commodities = group_flows_by_destination(plan)
-    offered = sum(map(count_offered_bytes, commodities))
-    if not 0 < offered <= MAX_VOLUME or not 0 < windows.shape[1] <= _MAX_WINDOW_COUNT:
-        return {}
-    if not _is_fluid(plan, settings):
-        return {}
-    if estimate_contention(plan, [*chain(*commodities)], search) < _MIN_CONTENTION:
-        return {}
-    delay = settings.processing_delay
-    count = min(max(_VERTICES_PER_WINDOW * windows.shape[1], _MIN_VERTEX_COUNT), _MAX_VERTEX_COUNT)
-    vertices = choose_vertices(plan, windows, delay, count, _MAX_GRID_COUNT)
-    # One bundle is the headroom, and one is for rounding a flow up to whole bundles.
-    charge = 2 * find_largest_bundle(plan, settings.max_bundle_size)
-    budgets = [StorageBudget(node.bundle_capacity, charge).shared_limit for node in plan.nodes]
-    graph = expand_plan(plan, windows, delay, vertices, budgets)
-
-    groups = _order_commodities(commodities, _MAX_TOTAL_ARC_COUNT // (len(graph.capacity) + 1))
-    capacity = _limit_by_round_trips(plan, graph, search)
-    solutions = _solve_commodities(plan, graph, groups, capacity // _MIN_HEADROOM)
-    if not any(is_truncated for _, _, is_truncated in solutions):
-        return {}
-    residual = graph.capacity.copy()
-    loads: dict[int, IntArray] = {}  # by destination
-    truncated_flows: list[Flow] = []
-    for flows, load, is_truncated in _solve_commodities(plan, graph, groups, residual):
-        loads[flows[0].destination.node] = load
-        truncated_flows += flows * is_truncated
-    # A store limits the bytes that it holds, and those that it can grant credit for.
-    is_store_limit = (graph.window == STORAGE_ARC) | (capacity < graph.capacity)
-    fills_store = (graph.capacity - residual >= capacity)[is_store_limit].any()
-    copies = measure_unconfirmed_copies(plan, settings, search, graph, residual)
-    overfills_store = (copies > residual).any()
-    drops_expiring = any(flow.start + flow.lifetime < plan.end for flow in truncated_flows)
-    count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
-    has_one_source = len({flow.source.node for flow in plan.flows}) == 1
-    # For few submissions of one source, the flow leaves more slack for faults than a replacement.
-    prefers_flow = has_one_source and count < MIN_SUBMISSION_COUNT
-    if overfills_store or ((fills_store or drops_expiring) and not prefers_flow):
-        tables = build_reservations() if count < MIN_SUBMISSION_COUNT else {}
-        if tables and np.count_nonzero(tables["reservations"][_DEPTH] == 0) == count:
-            return tables
-        # If nearly all of few submissions fit, the program's rounding loses more than it gains.
-        flows = [*chain(*commodities)]
-        result = None if tables else build_schedule(plan, settings, search, graph, flows)
-        if result is not None:
-            schedule, residual = result
-            return {
-                "quotas": schedule,
-                "forecast": _build_forecast(graph, residual, windows),
-            }
-    # The flow models neither competition for what it drops, nor repairs, nor unconfirmed copies.
-    is_accurate = (
-        has_one_source
-        and len({flow.priority for flow in plan.flows}) == 1
-        and not (drops_expiring or plan.contacts.loss.any())
-        and (copies <= graph.capacity // _MAX_COPY_DIVISOR).all()
-    )
-    if overfills_store or (fills_store and truncated_flows and not is_accurate):
-        return {}  # the flow omits the copies that await a custody signal, and has no slack
-    if not fills_store and has_one_source:
-        return {}  # that node's own bookings cover all contacts
-    parts = []
-    for destination, load in loads.items():
-        arcs = np.flatnonzero((load > 0) & (graph.window != STORAGE_ARC))
-        arrival = _find_arrivals(graph, load, destination)[graph.head[arcs]]
-        parts.append(
-            [
-                graph.vertices.get_nodes(graph.tail[arcs]),
-                np.full_like(arcs, destination),
-                graph.end[arcs],
-                np.zeros_like(arcs),
-                arrival + graph.end[arcs] - graph.start[arcs],
-                graph.window[arcs],
-                load[arcs],
-            ]
-        )
-    quotas = np.hstack(parts)
+    """Return "quotas" and "forecast", or nothing if `ample_load` times the traffic may fit."""
+    graph, traffic = _expand_traffic(plan, settings, search)
+    signal_times = _estimate_signal_times(plan, settings, search, graph, int(traffic.sizes.sum()))
+    is_transmission = graph.window != STORAGE_ARC
+    is_transit = np.array([node.transit for node in plan.nodes])
+    is_final = is_transmission & ~is_transit[graph.vertices.get_nodes(graph.head)]
+    create_solver = partial(PathFlowSolver, graph, signal_times, is_final=is_final)
+    if ample_load < np.inf:
+        sizes = ample_load * traffic.sizes
+        costs = _TIE_BREAKING_COST * is_transmission
+        solver = create_solver(costs, traffic.demands, sizes, np.ones(len(sizes)))
+        if solver.may_deliver_all(_AMPLE_LOAD_ROUND_COUNT, _MAX_RELATIVE_GAP):
+            return {}
+    start, end = graph.vertices.get_start_times(np.array([graph.tail, graph.head]))
+    costs = _PLAN_DURATION_COST * (end - start).clip(0) / plan.end
+    costs += _HOP_COST * is_transmission
+    values = 1 + _VALUE_PER_PRIORITY * traffic.priorities
+    solver = create_solver(costs, traffic.demands, traffic.sizes, values)
+    path_flow = solver.solve_flow(_MAX_ROWS_PER_ARC * len(graph.tail), _MAX_RELATIVE_GAP)
+    weights = path_flow.sizes.repeat(np.diff(path_flow.offsets))
+    load = np.bincount(path_flow.arcs, weights, len(graph.tail)).astype(np.int64)
+    residual = np.where(load > _FULL_SHARE * graph.capacity, 0, graph.capacity - load)
+    release_times = _pace_arcs(plan, graph, residual, search.windows)
     return {
-        "quotas": np.ascontiguousarray(quotas[:, np.lexsort(quotas[::-1])]),
-        "forecast": _build_forecast(graph, residual, windows),
+        "quotas": _build_quotas(graph, search.windows, traffic, path_flow, release_times),
+        "forecast": _build_forecast(plan, graph, residual, search.windows),
     }
 
 
-def _is_fluid(plan: Plan, settings: Settings) -> bool:
-    """Return whether flows have many submissions, and most bytes are in ones with few fragments.
-
-    A fluid may lose any part, whereas one late fragment loses its whole submission.
-    """
-    submission_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
-    max_size = _MAX_FRAGMENT_COUNT * settings.max_bundle_size
-    large_size = count_offered_bytes([flow for flow in plan.flows if flow.size > max_size])
-    has_many = submission_count >= _MIN_SUBMISSIONS_PER_FLOW * len(plan.flows)
-    return has_many and 2 * large_size < count_offered_bytes(plan.flows)
-
-
-def _limit_by_round_trips(plan: Plan, graph: TimeExpandedGraph, search: RouteSearch) -> IntArray:
-    """Return the arcs' capacities if a window carries its receiver's store once per round trip."""
-    windows = search.windows
-    budgets = np.array([node.bundle_capacity for node in plan.nodes])[plan.link_destination]
-    round_trips = (windows[END] - windows[START]) / (2 * (windows[DELAY] + search.processing_delay))
-    limits = budgets[windows[LINK]] * (1 + round_trips)
-    shares = (limits / compute_window_volumes(windows).clip(1)).clip(max=1)[graph.window]
-    limited = (graph.capacity * shares).astype(np.int64)
-    return np.where(graph.window == STORAGE_ARC, graph.capacity, limited)
-
-
-def _solve_commodities(
-    plan: Plan, graph: TimeExpandedGraph, groups: list[list[Flow]], residual: IntArray
-) -> Iterator[tuple[list[Flow], IntArray, bool]]:
-    """Subtract each group's load from `residual`.
-
-    Yield each group that is not expedited, with its load and whether it exceeds the capacity.
-    """
-    receivers = np.where(graph.window == STORAGE_ARC, -1, graph.vertices.get_nodes(graph.head))
-    for flows in groups:
-        load = _solve_min_cost_flow(graph, residual, flows, plan.end)
-        residual -= load
-        if flows[0].priority != EXPEDITED:
-            delivered_size = load[receivers == flows[0].destination.node].sum()
-            yield flows, load, bool(delivered_size < count_offered_bytes(flows))
+def _expand_traffic(
+    plan: Plan, settings: Settings, search: RouteSearch
+) -> tuple[TimeExpandedGraph, _Traffic]:
+    """Return the finest graph within the limits, and the traffic of its largest destinations."""
+    windows, delay = search.windows, settings.processing_delay
+    commodities = group_flows_by_destination(plan)
+    # One bundle is the headroom, and one is for rounding a flow up to whole bundles.
+    charge = 2 * find_largest_bundle(plan, settings.max_bundle_size)
+    budgets = [StorageBudget(node.bundle_capacity, charge).shared_limit for node in plan.nodes]
+    count = int(np.clip(_VERTICES_PER_WINDOW * windows.shape[1], *_VERTEX_COUNT_RANGE))
+    count = max(count, windows.shape[1] // _MAX_WINDOWS_PER_VERTEX)
+    max_demand_count = _MAX_DEMANDS_PER_VERTEX * count
+    while True:
+        vertices = choose_vertices(plan, windows, delay, count, _MAX_GRID_COUNT)
+        graph = expand_plan(plan, windows, delay, vertices, budgets)
+        destination_count = max(1, _MAX_ARC_DESTINATION_COUNT // (len(graph.tail) + 1))
+        flows = [*chain(*commodities[:destination_count])]
+        traffic = _merge_traffic(plan, settings, vertices, flows)
+        if len(traffic.sizes) <= max_demand_count or count <= len(plan.nodes):
+            return graph.select_arcs(list_permitted_arcs(plan, windows, graph, flows)), traffic
+        count //= 2
 
 
-def _order_commodities(commodities: list[list[Flow]], max_count: int) -> list[list[Flow]]:
-    """Separate the expedited flows, and return the `max_count` largest groups in solving order."""
-    groups = [
-        [flow for flow in flows if (flow.priority == EXPEDITED) == is_expedited]
-        for flows in commodities
-        for is_expedited in (False, True)
-    ]
-    largest = sorted(filter(None, groups), key=count_offered_bytes, reverse=True)[:max_count]
-    return sorted(largest, key=lambda flows: flows[0].priority == EXPEDITED)[::-1]
+def _merge_traffic(
+    plan: Plan, settings: Settings, vertices: Vertices, flows: list[Flow]
+) -> _Traffic:
+    """Return one demand per origin, deadline vertex and priority, however `flows` divide them."""
+    flows = [_shorten_lifetimes(flow, plan.end) for flow in flows]
+    demands, sizes = split_traffic(vertices, flows)
+    sizes += BUNDLE_HEADER_SIZE * np.maximum(demands.count, sizes // settings.max_bundle_size)
+    expiries = np.empty_like(sizes)
+    order = demands.flow.argsort()
+    bounds = demands.flow[order].searchsorted(np.arange(1, len(flows)))
+    for flow, rows in zip(flows, np.split(order, bounds), strict=True):
+        first = demands.first[rows]
+        expiries[rows] = flow.get_times(first) + flow.get_lifetimes(first)
+    priorities = np.array([flow.priority for flow in flows])[demands.flow]
+    keys = (demands.deadline * len(vertices.keys) + demands.origin) * (EXPEDITED + 1) + priorities
+    order = np.lexsort((expiries, keys))
+    starts = np.flatnonzero(np.diff(keys[order], prepend=-1))
+    rows = order[starts]
+    merged = Demands(*(column[rows] for column in vars(demands).values()))
+    return _Traffic(merged, np.add.reduceat(sizes[order], starts), priorities[rows], expiries[rows])
 
 
-def _solve_min_cost_flow(
-    graph: TimeExpandedGraph, capacity: IntArray, flows: list[Flow], plan_end: int
+def _shorten_lifetimes(flow: Flow, plan_end: int) -> Flow:
+    def subtract_margin(lifetimes: IntArray | int) -> IntArray:
+        return np.asarray(np.maximum(lifetimes // 2, lifetimes - _DEADLINE_MARGIN))
+
+    rows = flow.submissions
+    if rows and rows.lifetimes is not None:
+        rows = structs.replace(rows, lifetimes=subtract_margin(rows.lifetimes))
+    lifetime = min(int(subtract_margin(flow.lifetime)), plan_end - min(0, flow.get_time(0)))
+    return structs.replace(flow, lifetime=lifetime, submissions=rows)
+
+
+def _estimate_signal_times(
+    plan: Plan, settings: Settings, search: RouteSearch, graph: TimeExpandedGraph, offered: int
 ) -> IntArray:
-    """Return each arc's load. A delivered byte costs its arrival time, a dropped one its expiry.
-
-    No byte therefore takes a path that outlasts its lifetime.
-    """
-    from ortools.graph.python.min_cost_flow import SimpleMinCostFlow
-
-    solver = SimpleMinCostFlow()
-
-    def add_arcs(
-        tails: IntArray, heads: IntArray | int, sizes: IntArray | int, costs: IntArray
-    ) -> None:
-        columns = np.array(np.broadcast_arrays(tails, heads, sizes, costs))
-        solver.add_arcs_with_capacity_and_unit_cost(*columns)
-
-    index, sources, counts, created = graph.vertices.count_submissions(flows)
-    sizes, lifetimes = np.array([(flow.size, flow.lifetime) for flow in flows]).T[:, index]
-    supply = counts * (sizes + BUNDLE_HEADER_SIZE)
-    total = int(supply.sum())
-    sink = len(graph.vertices.keys)
-    times = graph.vertices.get_start_times(np.arange(sink)) // _COST_UNIT
-    costs = times[graph.head] - times[graph.tail] + (graph.window != STORAGE_ARC)
-    add_arcs(graph.tail, graph.head, capacity.clip(max=total), costs.clip(min=0))
-    arrivals = graph.vertices.list_vertices(flows[0].destination.node, plan_end)
-    add_arcs(arrivals, sink, total, np.zeros_like(arrivals))
-    expiry = np.where(created + lifetimes < plan_end, created + lifetimes, 2 * plan_end)
-    origins = sink + 1 + np.arange(len(supply))
-    add_arcs(origins, sources, supply, np.zeros_like(supply))
-    add_arcs(origins, sink, supply, expiry // _COST_UNIT - times[sources] + _TYPICAL_HOP_COUNT)
-    solver.set_nodes_supplies(np.append(origins, sink), np.append(supply, -total))
-    status = solver.solve()
-    if status != solver.OPTIMAL:
-        raise RuntimeError(f"the minimum-cost flow solver returned {status}")
-    return np.asarray(solver.flows(np.arange(len(capacity))), dtype=np.int64)
+    """Return, per arc, until when its bytes occupy a sender that can be full, or 0."""
+    find_arrival = partial(_find_signal_arrival, plan, settings, search)
+    signal_times = find_signal_times(graph, search, offered, find_arrival)
+    margins = ((signal_times - graph.start) // _MARGINS_PER_ROUND_TRIP).clip(max=_MAX_SIGNAL_MARGIN)
+    margins += (graph.end - graph.start) // 2
+    return np.where(signal_times, signal_times + margins, 0)
 
 
-def _find_arrivals(graph: TimeExpandedGraph, load: IntArray, destination: int) -> IntArray:
-    """Return each vertex's earliest arrival at `destination` over the arcs that have a load."""
-    predecessors = defaultdict(list)
-    for tail, head in np.column_stack((graph.tail, graph.head))[load > 0].tolist():
-        predecessors[head].append(tail)
-    arrivals = np.full(len(graph.vertices.keys), NEVER)
-    for last in graph.vertices.list_vertices(destination, NEVER):
-        arrival = graph.vertices.get_start_times(last)
-        stack = [int(last)]
-        while stack:
-            vertex = stack.pop()
-            arrivals[vertex] = min(arrivals[vertex], arrival)
-            stack += predecessors.pop(vertex, [])
-    return arrivals
+def _find_signal_arrival(
+    plan: Plan, settings: Settings, search: RouteSearch, node: int, destination: int, time: int
+) -> int:
+    """Follow a custody signal, for which each node prefers a direct contact to an earlier route."""
+    windows, offsets = search.windows, search.links[WINDOW_OFFSET]
+    max_wait = SELECTIVE_DIRECT_WAIT if settings.custody.selective_resend else MAX_DIRECT_WAIT
+    while node != destination:
+        _, route = search.find_route(node, destination, time)
+        if not route:
+            return NEVER
+        window = route[0]
+        for link in plan.find_links(node, destination):
+            direct = bisect_right(windows[END].data, time, offsets[link], offsets[link + 1])
+            if direct < offsets[link + 1] and windows[START, direct] <= time + max_wait:
+                window = direct
+        departure = max(time, windows.item(START, window))
+        time = departure + windows.item(DELAY, window) + search.processing_delay
+        node = search.get_receiver(window)
+    return time
 
 
-def _build_forecast(graph: TimeExpandedGraph, residual: IntArray, windows: IntArray) -> IntArray:
+def _pace_arcs(
+    plan: Plan, graph: TimeExpandedGraph, residual: IntArray, windows: IntArray
+) -> IntArray:
+    """Return each transmission arc's release time, or 0 if its window's load fits the receiver."""
+    is_transmission = graph.window != STORAGE_ARC
+    indexes = graph.window[is_transmission]
+    loads = np.bincount(indexes, (graph.capacity - residual)[is_transmission])[indexes]
+    budgets = np.array([node.bundle_capacity for node in plan.nodes])
+    is_paced = loads > budgets[plan.link_destination[windows[LINK, indexes]]]
+    return np.asarray(is_paced * find_release_times(graph, residual, windows))
+
+
+def _build_quotas(
+    graph: TimeExpandedGraph,
+    windows: IntArray,
+    traffic: _Traffic,
+    path_flow: PathFlow,
+    release_times: IntArray,
+) -> IntArray:
+    """Sum the paths by destination and remaining windows, into the columns of "quotas"."""
+    quotas: dict[tuple[int, ...], list[int]] = {}
+    destinations = graph.vertices.get_nodes(traffic.demands.deadline).tolist()
+    for path in np.flatnonzero(path_flow.sizes).tolist():
+        demand = path_flow.demand.item(path)
+        arcs = path_flow.arcs[path_flow.offsets[path] : path_flow.offsets[path + 1]]
+        arcs = arcs[graph.window[arcs] != STORAGE_ARC]
+        if traffic.priorities[demand] == EXPEDITED or not len(arcs):
+            continue
+        last_window = graph.window.item(arcs[-1])
+        arrival = graph.end.item(arcs[-1]) + windows.item(DELAY, last_window)
+        arrival = min(arrival, traffic.expiries.item(demand))
+        senders = graph.vertices.get_nodes(graph.tail[arcs])
+        times = release_times[arcs]
+        times[-1] = 0  # the destination stores nothing
+        route = graph.window[arcs].tolist()
+        for hop, (sender, time) in enumerate(zip(senders.tolist(), times.tolist(), strict=True)):
+            key = (sender, destinations[demand], time, *route[hop:])
+            quota = quotas.setdefault(key, [arrival, 0])
+            quota[:] = min(quota[0], arrival), quota[1] + round(path_flow.sizes.item(path))
+    columns = [
+        (sender, destination, windows.item(END, window), time, arrival, window, size)
+        for (sender, destination, time, window, *_), (arrival, size) in quotas.items()
+    ]
+    return np.array(sorted(columns), dtype=np.int64).reshape(-1, _FIELD_COUNT).T.copy()
+
+
+def _build_forecast(
+    plan: Plan, graph: TimeExpandedGraph, residual: IntArray, windows: IntArray
+) -> IntArray:
     is_storage = graph.window == STORAGE_ARC
     window, head = graph.window[~is_storage], graph.head[~is_storage]
     spare_volume = compute_window_volumes(windows)
     np.subtract.at(spare_volume, window, (graph.capacity - residual)[~is_storage])
+    # Each neighbor that supplies a window's sender may claim its spare volume, unseen by others.
+    nodes = graph.vertices.get_nodes(np.array([graph.tail, graph.head]))
+    _, receivers = np.unique(nodes[:, (graph.capacity > residual) & ~is_storage], axis=1)
+    supplier_counts = np.bincount(receivers, minlength=len(plan.nodes)).clip(1)
+    spare_volume //= supplier_counts[plan.link_source[windows[LINK]]]
     full_time = np.full_like(spare_volume, NEVER)
     full_arcs = np.flatnonzero(is_storage & (residual == 0))
     if len(full_arcs):

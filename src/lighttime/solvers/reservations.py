@@ -53,7 +53,7 @@ def build_reservation_table(
     if (
         not 0 < count <= _MAX_SUBMISSION_COUNT
         or count * len(plan.link_source) > _MAX_ROUND_SIZE
-        or any((flow.submissions and not flow.is_backlog) or flow.green_size for flow in plan.flows)
+        or any(flow.green_size for flow in plan.flows)
     ):
         return {}
     plan = replace(plan, flows=limit_fragment_sizes(plan, settings, tables))

@@ -1,15 +1,15 @@
 """The arrays that routers need, computed once per run."""
 
-from functools import cache, partial
+from typing import Final
 
 import numpy as np
 
-from lighttime.plan.backlog import approximate_backlog
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.aggregation import TYPICAL_HEADER_SIZE
-from lighttime.protocol.routing.graph import build_graph_tables
+from lighttime.protocol.routing.graph import MAX_VOLUME, build_graph_tables
 from lighttime.protocol.routing.search import RouteSearch
+from lighttime.solvers.contention import estimate_contention, estimate_stranded_share
 from lighttime.solvers.quotas import build_quota_tables
 from lighttime.solvers.reservations import build_reservation_table
 from lighttime.solvers.route_samples import (
@@ -19,6 +19,11 @@ from lighttime.solvers.route_samples import (
     estimate_loads,
     estimate_typical_latency,
 )
+
+_MIN_CONTENTION: Final = 0.02
+# The time to compute quotas follows the window count. Above this one, so does the least contention.
+_REFERENCE_WINDOW_COUNT: Final = 40_000
+_AMPLE_LOAD: Final = 2  # if this many times the traffic fits, quotas only add latency
 
 
 def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
@@ -33,12 +38,31 @@ def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
     search = create_sampling_search(tables, settings, plan.flows)
     tables |= estimate_loads(plan, search, hop_costs)
     if algorithm == "balanced":
-        build_reservations = cache(partial(build_reservation_table, plan, settings, tables, search))
-        quota_tables = build_quota_tables(
-            approximate_backlog(plan), settings, search, build_reservations
-        )
-        tables |= quota_tables or build_reservations()
+        tables |= _plan_traffic(plan, settings, tables, search)
     return tables
+
+
+def _plan_traffic(
+    plan: Plan, settings: Settings, tables: dict[str, IntArray], search: RouteSearch
+) -> dict[str, IntArray]:
+    """Return reservations if they fit, and otherwise quotas if the plan is contended."""
+    planner = settings.routing.planner
+    flows = [flow for flow in plan.flows if flow.count_submissions(plan.end)]
+    offered_size = sum(flow.count_bytes(plan.end) for flow in flows)
+    window_count = search.windows.shape[1]
+    if planner == "none" or not window_count or not 0 < offered_size <= MAX_VOLUME:
+        return {}
+    if planner == "quotas":
+        return build_quota_tables(plan, settings, search)
+    reservations = build_reservation_table(plan, settings, tables, search)
+    if reservations or planner == "reservations":
+        return reservations
+    min_contention = _MIN_CONTENTION * max(1, window_count / _REFERENCE_WINDOW_COUNT)
+    contention = estimate_contention(plan, flows, search)
+    if contention < min_contention:
+        return {}
+    is_stranding = estimate_stranded_share(plan, flows, search) > 0
+    return build_quota_tables(plan, settings, search, np.inf if is_stranding else _AMPLE_LOAD)
 
 
 def _compute_goodput(plan: Plan, settings: Settings) -> IntArray:

@@ -237,7 +237,8 @@ class Candidates:
         small_size = min(whole_size, max_size) // _FRAGMENT_DIVISOR
         whole, small = ((f"max_bundle_size={format_size(n)}",) for n in (whole_size, small_size))
         routers = ((f"routing.algorithm={name}",) for name in _OTHER_ROUTERS)
-        undos = build_undos(deadlines, whole * (whole_size > max_size), *routers)
+        planners = ((f"routing.planner={n}",) for n in self._settings.routing.list_other_planners())
+        undos = build_undos(deadlines, whole * (whole_size > max_size), *routers, *planners)
         undos += [
             Undo(Diagnosis(Failure.LINK_CHOICE, node, plan.link_destination.item(link)), (link,))
             for node in (-self._weights).argsort()[: np.count_nonzero(self._weights)].tolist()

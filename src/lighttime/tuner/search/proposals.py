@@ -33,7 +33,13 @@ BUNDLE_SIZE_DIVISORS: Final = (5, 25)
 MIN_SEGMENTS_PER_BUNDLE: Final = 4
 _DEFAULT_REASONS: Final = {
     "routing.algorithm": "Route by contact volume, deadlines and downstream storage",
+    "routing.planner": "Plan the forecast where sources compete for relays",
     "timers.policy": "Compute each timeout from the light time and the return contacts",
+}
+_PLANNER_REASONS: Final = {
+    "quotas": "Divide the contacts among the sources before the run",
+    "reservations": "Reserve a path for each submission if all fit, and use no quotas",
+    "none": "Let each node choose its routes without quotas or reservations",
 }
 _SHORT_AGGREGATION_TIME: Final = 5  # seconds
 _SHORT_SIGNAL_DELAY: Final = 15  # seconds
@@ -201,6 +207,8 @@ def list_delivery_changes(
     if settings.routing.algorithm != "sabr":
         reason = "Route by earliest arrival within each contact's volume"
         yield Change(reason, ("routing.algorithm=sabr",), "algorithm")
+    for name in settings.routing.list_other_planners():
+        yield Change(_PLANNER_REASONS[name], (f"routing.planner={name}",), "planner")
     yield hops.derive_change("max_retries", 3)
     if settings.timers.policy == "fixed":
         yield from (hops.derive_change("round_trip", scale) for scale in (2, 4))
