@@ -10,11 +10,8 @@ from tests.support.scenarios import both_ways, make_flow
 
 @pytest.mark.parametrize(("start", "interval"), [(700, 0.01), (3000, 30), (700, 30)])
 @pytest.mark.parametrize("loss", [0, 1e-6])
-def test_second_relay_is_filled_if_the_first_is_full(request, start, interval, loss):
+def test_second_relay_is_filled_if_the_first_is_full(start, interval, loss):
     """The relays "b" and "c" can store 5 and 38 submissions."""
-    if loss and (start, interval) == (700, 30):  # a planned loss leaves it without quotas
-        reason = "journal/bugs/relay-share-idles-link.md"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     contacts = [
         *both_ways("a", "b", 0, 600, 64_000, 1, loss),
         *both_ways("a", "b", 3000, 3600, 64_000, 1),
@@ -53,9 +50,6 @@ def test_partial_blocks_of_a_lossy_source_leave_a_relay_to_another_source():
     assert size >= 10_000_000
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/single-source-quotas-deliver-less.md"
-)
 def test_quotas_of_one_overloaded_source_do_not_lower_delivery():
     """Without quotas, 45 submissions arrive."""
     hops = [  # nodes, starts, duration, rate, delay

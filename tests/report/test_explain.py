@@ -77,9 +77,8 @@ def test_wait_for_a_later_pass_is_not_a_missing_route(tmp_path):
         contacts += both_ways("a", "relay", start, start + 500)
         contacts += both_ways("relay", "b", start + 1000, start + 1500)
     flow = make_flow("a", "b", count=600, size=5000, interval=0.05)
-    run_config = make_run_config(
-        contacts, [flow], storage={"relay": 2_000_000}, payload_mode="virtual"
-    )
+    options = {"storage": {"relay": 2_000_000}, "settings": ["routing.planner=quotas"]}
+    run_config = make_run_config(contacts, [flow], payload_mode="virtual", **options)
     explanation = explain_bundle(create_run(tmp_path, run_config), "flow0:599")
     assert_events(explanation, ("a", "routed to relay"), ("a", "sent to relay"), ("b", "delivered"))
     assert "no route" not in explanation.format_text()

@@ -69,7 +69,7 @@ def build_reservation_table(
                 item.priority != EXPEDITED and failure_counts[item] < _PRECEDENCE_FAILURE_COUNT,
                 -failure_counts[item],
                 -item.priority,
-                item.deadline,
+                planner.due_times[item],
             )
         )
         resources = Resources(plan, settings, search.windows)
@@ -128,14 +128,20 @@ class _Planner:
     ) -> None:
         # The next hop by node, for each submission that has a timely route.
         self.cheapest_routes: dict[Submission, dict[int, int]] = {}
+        self.due_times: dict[Submission, int] = {}
         for item in _list_submissions(plan, settings):
             hop_cost = hop_costs[item.priority == EXPEDITED]
-            _, windows = search.find_route(
+            arrival, windows = search.find_route(
                 item.source, item.destination, item.time, hop_cost=hop_cost, deadline=item.deadline
             )
             if windows:
                 nodes = [item.source, *map(search.get_receiver, windows)]
                 self.cheapest_routes[item] = dict(pairwise(nodes))
+                flow = plan.flows[item.stream]
+                latency = flow.get_deadlines(np.array([item.sequence])).item(0)
+                due_time = min(flow.get_time(item.sequence) + latency, item.deadline)
+                # A deadline that even the cheapest route misses gives no precedence.
+                self.due_times[item] = due_time if arrival <= due_time else item.deadline
 
     def reserve_paths(
         self, resources: Resources, submissions: list[Submission], may_detour: bool
