@@ -1,4 +1,4 @@
-"""What an event costs `balanced` must not grow with the backlog that it affects."""
+"""What an event costs late binding must not grow with the backlog that it affects."""
 
 import pytest
 
@@ -32,7 +32,9 @@ def measure_event(monkeypatch, case, bundle_count):
     # Different sizes keep the bundles from forming ranges.
     submissions = [(index / 10, 20_000 + index % 7) for index in range(bundle_count)]
     backlog = make_flow("a", "b", priority=BULK, submissions=submissions)
-    run_config = make_run_config(contacts, [backlog, *flows], faults=faults, payload_mode="virtual")
+    # Reserved submissions, of which a plan has at most 2,000, are routed one by one.
+    options = {"faults": faults, "settings": ["routing.planner=none"], "payload_mode": "virtual"}
+    run_config = make_run_config(contacts, [backlog, *flows], **options)
     searches = []
     find_route = RouteSearch.find_route
 

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lighttime.plan.constants import SECOND
-from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
+from lighttime.plan.model import FloatArray, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.routing.graph import DELAY, build_graph_tables
 from lighttime.protocol.routing.search import RouteSearch
@@ -25,7 +25,6 @@ from lighttime.solvers.capacity import (
 from lighttime.solvers.expansion import (
     STORAGE_ARC,
     TimeExpandedGraph,
-    Vertices,
     choose_vertices,
     expand_with_retry_queues,
     group_flows_by_destination,
@@ -36,7 +35,7 @@ from lighttime.solvers.path_flow import (
     PathFlow,
     PathFlowSolver,
     find_signal_times,
-    split_demands,
+    split_traffic,
 )
 
 _MIN_REDUCTION: Final = 0.002
@@ -51,34 +50,6 @@ _MAX_GRID_COUNT: Final = 400
 _MAX_ROW_COUNT: Final = 400_000_000  # about 5 s of CPU time; see journal/test-stability.md
 # Breaks ties between paths. A byte is still worth at least 1 on the longest path.
 _HOP_COST: Final = 1e-12
-
-
-def _split_listed_flow(vertices: Vertices, flow: Flow) -> Demands:
-    numbers = np.arange(flow.count_submissions(flow.end))
-    times = flow.get_times(numbers)
-    origins = vertices.find_vertices(vertices.get_origin(flow), times)
-    deadlines = vertices.find_vertices(flow.destination.node, times + flow.get_lifetimes(numbers))
-    first = np.flatnonzero(np.diff(origins, prepend=-1) | np.diff(deadlines, prepend=-1))
-    counts = np.diff(first, append=len(numbers))
-    return Demands(np.zeros_like(first), first, counts, origins[first], deadlines[first])
-
-
-def _split_traffic(vertices: Vertices, flows: list[Flow]) -> tuple[Demands, IntArray]:
-    """Return the demands of `flows`, whether periodic or listed, and the bytes of each."""
-    tables = []
-    for index, flow in enumerate(flows):
-        part = (
-            _split_listed_flow(vertices, flow)
-            if flow.submissions
-            else split_demands(vertices, [flow])
-        )
-        sizes = flow.sum_sizes(part.first + part.count) - flow.sum_sizes(part.first)
-        tables.append(
-            (sizes, part.flow + index, part.first, part.count, part.origin, part.deadline)
-        )
-    table = np.hstack(tables)
-    sizes, *columns = table[:, table[-1].argsort(kind="stable")]
-    return Demands(*columns), sizes
 
 
 def _separate_arrivals(
@@ -208,7 +179,7 @@ def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) 
     )
     first_expiry = min(flow.first_expiry for flow in flows)
     arrivals = graph.start + np.append(windows[DELAY], 0)[graph.window]
-    demands, sizes = _split_traffic(graph.vertices, flows)
+    demands, sizes = split_traffic(graph.vertices, flows)
     if len(sizes) > _MAX_DEMAND_COUNT:
         return lower_by_lifetimes(plan, settings, tables, bound)
     signal_times = limit_by_expiry(signal_times, arrivals, first_expiry)

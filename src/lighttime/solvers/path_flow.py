@@ -57,17 +57,17 @@ class PathFlow:
     load_prices: FloatArray  # of the arcs, that prove `max_load`
 
 
-def split_demands(vertices: Vertices, flows: list[Flow]) -> Demands:
-    index, origins, counts, created = vertices.count_submissions(flows)
-    columns = [(flow.destination.node, flow.start, flow.interval, flow.lifetime) for flow in flows]
-    destination, start, interval, lifetime = np.array(columns, dtype=np.int64).T[:, index]
-    expiry = created + lifetime
+def _split_periodic_flow(vertices: Vertices, flow: Flow) -> Demands:
+    index, origins, counts, created = vertices.count_submissions([flow])
+    expiry = created + flow.lifetime
     part, deadlines, *bounds = vertices.split_intervals(
-        destination, expiry, expiry + (counts - 1) * interval + 1
+        np.full_like(expiry, flow.destination.node),
+        expiry,
+        expiry + (counts - 1) * flow.interval + 1,
     )
-    first, end = -(((start + lifetime)[part] - bounds) // interval[part])
-    table = np.array([index[part], first, end - first, origins[part], deadlines])[:, first < end]
-    return Demands(*table[:, table[-1].argsort(kind="stable")])
+    first, end = -((flow.start + flow.lifetime - np.array(bounds)) // flow.interval)
+    table = np.array([index[part], first, end - first, origins[part], deadlines])
+    return Demands(*table[:, first < end])
 
 
 def _split_listed_flow(vertices: Vertices, flow: Flow) -> Demands:
@@ -84,11 +84,7 @@ def split_traffic(vertices: Vertices, flows: list[Flow]) -> tuple[Demands, IntAr
     """Return the demands of `flows`, whether periodic or listed, and the bytes of each."""
     tables = []
     for index, flow in enumerate(flows):
-        part = (
-            _split_listed_flow(vertices, flow)
-            if flow.submissions
-            else split_demands(vertices, [flow])
-        )
+        part = (_split_listed_flow if flow.submissions else _split_periodic_flow)(vertices, flow)
         sizes = flow.sum_sizes(part.first + part.count) - flow.sum_sizes(part.first)
         tables.append(
             (sizes, part.flow + index, part.first, part.count, part.origin, part.deadline)
