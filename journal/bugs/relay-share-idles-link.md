@@ -21,4 +21,4 @@
   | Keep the quotas of a single source, as 0.3.0 did | 400 without faults | 47 | 3, by up to 11 |
   | | 2,000 with loss, outages and late return passes | 35 | 37, by up to 33 |
 
-- **Test:** `test_second_relay_is_filled_if_the_first_is_full`, of which one case is an expected failure.
+- **Test:** `test_second_relay_is_filled_if_the_first_is_full`. Its last failing case passes with [one planning rule](../one-planner.md), which gives such plans quotas.

@@ -85,7 +85,7 @@ def build_quota_tables(
     is_final = is_transmission & ~is_transit[graph.vertices.get_nodes(graph.head)]
     create_solver = partial(PathFlowSolver, graph, signal_times, is_final=is_final)
     if ample_load < np.inf:
-        sizes = ample_load * traffic.sizes
+        sizes = ample_load * traffic.sizes.astype(np.float64)
         costs = _TIE_BREAKING_COST * is_transmission
         solver = create_solver(costs, traffic.demands, sizes, np.ones(len(sizes)))
         if solver.may_deliver_all(_AMPLE_LOAD_ROUND_COUNT, _MAX_RELATIVE_GAP):
