@@ -41,21 +41,21 @@ _Paths = dict[Submission, list[Transfer]]
 
 def build_reservation_table(
     plan: Plan, settings: Settings, tables: dict[str, IntArray], search: RouteSearch
-) -> dict[str, IntArray]:
-    """Return "reservations" if the cheapest routes conflict and other paths fit the submissions.
+) -> dict[str, IntArray] | None:
+    """Return no table if the cheapest routes fit, "reservations" if other paths do, or else None.
 
     Its fields are node, stream, sequence number, earlier hops, next hop, release time, due time,
     end of the contact, and arrival at the destination.
     """
     if search.windows.shape[1] > _MAX_WINDOW_COUNT or plan.policies:
-        return {}
+        return None
     count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
     if (
         not 0 < count <= _MAX_SUBMISSION_COUNT
         or count * len(plan.link_source) > _MAX_ROUND_SIZE
         or any(flow.green_size for flow in plan.flows)
     ):
-        return {}
+        return None
     plan = replace(plan, flows=limit_fragment_sizes(plan, settings, tables))
     planner = _Planner(plan, settings, search, tables["hop_costs"].tolist())
     submissions = list(planner.cheapest_routes)
@@ -75,6 +75,8 @@ def build_reservation_table(
         resources = Resources(plan, settings, search.windows)
         paths = planner.reserve_paths(resources, submissions, round_index > 0)
         failures = [submission for submission in submissions if submission not in paths]
+        if not round_index and not failures:
+            return {}
         if round_index:
             failure_counts.update(failures)
             if len(failures) < min_failure_count:
@@ -84,7 +86,7 @@ def build_reservation_table(
         if is_final or (round_index and len(failures) > _MAX_FAILURE_COUNT):
             break
     if not best or not best[1]:
-        return {}
+        return None
     _reserve_spanning_paths(*best, submissions)
     return {"reservations": _tabulate_paths(*best)}
 

@@ -55,11 +55,12 @@ def _plan_traffic(
     if planner == "quotas":
         return build_quota_tables(plan, settings, search)
     reservations = build_reservation_table(plan, settings, tables, search)
-    if reservations or planner == "reservations":
-        return reservations
+    if reservations is not None or planner == "reservations":
+        return reservations or {}
     min_contention = _MIN_CONTENTION * max(1, window_count / _REFERENCE_WINDOW_COUNT)
-    contention = estimate_contention(plan, flows, search)
-    if contention < min_contention:
+    # Quotas divide submissions freely, so they cannot resolve an excess below the size of one.
+    min_contention = max(min_contention, max(flow.max_size for flow in flows) / offered_size)
+    if estimate_contention(plan, flows, search) < min_contention:
         return {}
     is_stranding = estimate_stranded_share(plan, flows, search) > 0
     return build_quota_tables(plan, settings, search, np.inf if is_stranding else _AMPLE_LOAD)
