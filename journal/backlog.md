@@ -19,7 +19,7 @@ would not match, and a relay would account for its transit data as its own submi
 Quota schedules and reservations are not built for a plan with a listed flow, so any backlog would
 have disabled them. The quota planner now sees a backlog flow as up to eight bursts, grouped by expiry
 (`approximate_backlog`), and reservations read sizes and lifetimes per row. The effect of these two
-changes was not measured separately.
+changes was not measured separately. [One planning rule](one-planner.md) later replaced the bursts.
 
 The storage check follows `limit_fragment_sizes`, and shares `measure_fragments` with the node. A check
 while loading would miss budgets from settings and the headers of fragments.
