@@ -1,6 +1,6 @@
 # One planning rule
 
-**Problem.** `balanced` had three planners: reservations, a minimum-cost flow and the path program. About fifteen conditions chose among
+**Problem.** `balanced` had three planners: reservations, a minimum-cost flow and the path program. A list of conditions chose among
 them, and ordinary Mars plans met none: files of over eight fragments, a product list, or under ten submissions per flow each disabled one.
 Four rovers that overload a slow orbiter lost 1.1 of 5 GB once 3 MB of telemetry raised the submission count above 2,000.
 
