@@ -239,15 +239,15 @@ def test_connection_closes_only_after_its_messages_are_logged_and_reopens_on_dem
 def test_crashed_node_does_not_wait_for_the_sync_of_a_neighbor_that_has_closed():
     with start_line() as host:
         crashed, closed = (DeferredCommits(host.contexts[n], host.syncs[n]) for n in (0, 1))
-        host.syncs[0].node.now = 50 * SECOND
+        host.syncs[0].node.now = host.syncs[0].node._journal.transfer_time = 50 * SECOND
         closed.attach_node()
-        assert not crashed.have_neighbors_synced()
+        assert not crashed.confirm_all_releases()
         context, sync = host.contexts[1], host.syncs[1]
         host.table.header[IS_CLOSING] = 1
         loop = UnpacedLoop(context, sync, StatusWriter(context, sync), Checkpoints(context))
         loop.run_until_stop()
         loop.close()
-        assert crashed.have_neighbors_synced()
+        assert crashed.confirm_all_releases()
 
 
 def test_closed_node_receives_no_frame_that_was_still_encoded():

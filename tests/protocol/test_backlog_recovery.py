@@ -8,7 +8,7 @@ import pytest
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import NEVER, SECOND
 from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.custody.backlog_table import MIN_BACKLOG_COUNT, BacklogTable
 from lighttime.protocol.custody.record_index import RecordIndex
@@ -137,7 +137,7 @@ def test_unexpanded_bundles_are_in_snapshots_and_final_records():
     journal = agent.journal
     agent.write_snapshot()
     journal.add_commit_point()
-    index = RecordIndex(journal.take_commit(0, 0))
+    index = RecordIndex(journal.take_commit(0, 0, NEVER))
     assert sorted(index.sequences) == list(range(BUNDLE_COUNT))
     assert sorted(list_sequences(run, schema.HELD, node="relay")) == list(range(BUNDLE_COUNT))
 

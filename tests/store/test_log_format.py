@@ -92,9 +92,9 @@ def test_mutated_ledger_archive_never_yields_altered_chunks(tmp_path):
 
 
 def test_other_format_version_is_not_treated_as_corruption(monkeypatch):
-    monkeypatch.setattr(log_format, "FORMAT_VERSION", 3)
+    monkeypatch.setattr(log_format, "FORMAT_VERSION", 4)
     log = create_log(random.Random(5), 1, 1)[1]
     monkeypatch.undo()
-    with pytest.raises(StoreError, match="version 3; expected 1 to 2") as error:
+    with pytest.raises(StoreError, match="version 4; expected 1 to 3") as error:
         parse_segment(log)
     assert not isinstance(error.value, CorruptStoreError)

@@ -18,12 +18,13 @@ from lighttime.store.disk import DiskStore
 
 
 class LocalNodes:
-    def __init__(self, run_config, directory, resources):
+    def __init__(self, run_config, directory, resources, create_store):
         self.run_config = run_config
         self.nodes = list(range(len(run_config.plan.nodes)))
         self.table = SyncTable(directory, len(self.nodes))
         self._directory = directory
         self._resources = resources
+        self._create_store = create_store
         self._schedule = create_schedule(self.table, self.nodes)
         self._graph = build_contact_graph(run_config, np.ones(len(self.nodes), bool))
         self._socket = resources.enter_context(self.table.open_wake_socket(len(self.nodes)))
@@ -35,7 +36,7 @@ class LocalNodes:
     def start_node(self, node):
         """Start `node`, or a new incarnation of it, with an empty store and frame log."""
         directory = Path(tempfile.mkdtemp(dir=self._directory))
-        store = self._resources.enter_context(closing(DiskStore(directory / "store")))
+        store = self._resources.enter_context(closing(self._create_store(directory / "store")))
         context = self.contexts[node] = NodeContext(
             run_config=self.run_config,
             node=node,
@@ -50,6 +51,7 @@ class LocalNodes:
             open_store=lambda: store,
         )
         emulated_node = EmulatedNode(self.run_config, node, store)
+        emulated_node.committer.confirmed_time = -1  # as in an unpaced run
         sync = Synchronizer(context, emulated_node, FrameLog(directory / "log", 0))
         self.syncs[node] = sync
         self.call_with_scheduler(sync.join_host)
@@ -76,10 +78,10 @@ class LocalNodes:
 
 
 @contextmanager
-def start_local_nodes(run_config):
+def start_local_nodes(run_config, create_store=DiskStore):
     with ExitStack() as resources:
         directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
-        yield LocalNodes(run_config, directory, resources)
+        yield LocalNodes(run_config, directory, resources, create_store)
 
 
 def run_until_output(node):

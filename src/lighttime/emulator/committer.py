@@ -5,7 +5,6 @@ from typing import Final
 
 from lighttime.emulator.ledger_prefix import LedgerPrefix
 from lighttime.emulator.payload_index import PayloadIndex, merge_extents
-from lighttime.ledger.schema import ROW_BYTES
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.agent import Agent
@@ -17,30 +16,6 @@ MAX_BUFFERED_ROWS: Final = 8192
 MAX_RETIRED_SIZE: Final = 64_000_000
 # The stored `Value` that makes a recovery generate the payloads of all its copies again.
 UNWRITTEN_PAYLOADS: Final = "unwritten_payloads"
-# A node with this much in queued commits runs no event.
-_MAX_QUEUED_ROWS: Final = 16 * MAX_BUFFERED_ROWS
-_MAX_QUEUED_SIZE: Final = 4 * MAX_RETIRED_SIZE
-
-
-class Prerequisite:
-    """A signal that arrived at `arrival_time` confirms copies that `node` had stored by `time`."""
-
-    def __init__(self, node: int, time: int, arrival_time: int) -> None:
-        self.node = node
-        self.time = time
-        self.arrival_time = arrival_time
-
-
-class _QueuedCommit:
-    def __init__(self, time: int, records: bytes, rows: bytes, is_snapshot: bool) -> None:
-        self.time = time
-        self.records = records
-        self.rows = rows
-        self.is_snapshot = is_snapshot
-        self.stored_time = 0  # the plan time in `records`
-        self.retired_extents: list[tuple[int, int]] = []
-        self.retired_size = 0
-        self.prerequisite: Prerequisite | None = None
 
 
 class Committer:
@@ -49,9 +24,8 @@ class Committer:
     The store never sees records beyond a commit point, so what a scripted crash keeps does not
     depend on when the commits were written.
 
-    With `defers_releases`, a commit stays in a queue until the next hops have synced the copies
-    that replace its releases. Each custody signal begins a commit, which therefore waits only for
-    an earlier plan time.
+    A release to a next hop is tentative until a commit has a `confirmed_time` that covers it.
+    Until then the store keeps the copy: its extent is not freed, and no snapshot omits it.
     """
 
     def __init__(
@@ -76,23 +50,30 @@ class Committer:
         self.signal_ticket = 0  # the store commit that custody signals must wait for
         self.ledger_prefix: LedgerPrefix | None = None
         # The next hops have synced their copies of all bundles released up to this plan time.
-        self._confirmed_time = NEVER
+        self.confirmed_time = NEVER
+        self._stored_confirmed_time = -1  # in the last commit
+        # A snapshot that awaits the confirmation of `_snapshot_time`, and the commits after it.
+        self._deferred_snapshot: list[bytes] = []
         self._snapshot_time = -1
+        self._earlier_records = b""  # those before that snapshot, until the next commit
         self._has_unwritten_payloads = False
         self.protected_size = 0  # of the payload file, as an earlier process left it
         self.protected_time = 0
         self._released_extents: deque[tuple[int, list[tuple[int, int]]]] = deque()
-        self.defers_releases = False
-        self._prerequisite: Prerequisite | None = None  # of the next queued commit
-        self._queue: deque[_QueuedCommit] = deque()
-        self._queued_row_count = 0
-        self._queued_size = 0
-        self.written_time = 0  # the plan time in the last records that the store has received
 
     def replace_stored_records(self, ledger_prefix: LedgerPrefix) -> None:
         """Make the first commit of a recomputed node supersede its store's records."""
         self.ledger_prefix = ledger_prefix
         self._is_snapshot = True
+        self.confirmed_time = -1
+
+    def inherit_state(self, crashed: "Committer") -> None:
+        """Continue in the store of an incarnation that has had a scripted crash."""
+        self.ledger_prefix = crashed.ledger_prefix
+        self.confirmed_time = crashed.confirmed_time
+        self._stored_confirmed_time = crashed._stored_confirmed_time
+        self._journal.transfer_time = crashed._journal.transfer_time
+        self.protect_stored_payloads(crashed.protected_size, crashed.protected_time)
 
     def protect_stored_payloads(self, size: int, time: int) -> None:
         """Reuse none of the first `size` bytes of the payload file up to plan time `time`."""
@@ -114,24 +95,31 @@ class Committer:
             self._has_unwritten_payloads = True
             self._journal.committed_values[UNWRITTEN_PAYLOADS] = (1,)
 
-    def free_released_space(self, confirmed_time: int) -> None:
-        """Let the store reuse the extents and log segments released up to `confirmed_time`."""
-        self._confirmed_time = confirmed_time
-        while self._released_extents and self._released_extents[0][0] <= confirmed_time:
+    def confirm_releases(self, time: int) -> None:
+        """Make the next commit confirm the releases up to plan time `time`."""
+        self.confirmed_time = max(self.confirmed_time, time)
+
+    def get_tentative_time(self) -> int:
+        """Return the plan time of the latest release that no commit has confirmed, or -1."""
+        time = self._journal.transfer_time
+        return time if time > self._stored_confirmed_time else -1
+
+    def can_free_space(self) -> bool:
+        """Return whether the next commit frees extents."""
+        released = self._released_extents
+        return len(released) > 0 and released[0][0] <= self.confirmed_time
+
+    def free_released_space(self, time: int) -> None:
+        """Let the store reuse the extents released up to `time`, once its commits are durable."""
+        while self._released_extents and self._released_extents[0][0] <= time:
             for position, size in self._released_extents.popleft()[1]:
                 self.store.free_extent(position, size)
-        self.store.trim_free_extents()  # an idle node makes no commit
-
-    def request_snapshot(self) -> None:
-        """Make the next commit point a snapshot, unless it would overwrite unconfirmed releases."""
-        if self._snapshot_time <= self._confirmed_time:
-            self.needs_snapshot = True
 
     def suspend_records(self) -> None:
         """Store no records before a snapshot: a restored node's store has later ones."""
         self.needs_snapshot = self.has_record_gap = not self._is_snapshot
-        for commit in self._queue:
-            commit.records, commit.is_snapshot = b"", False
+        if self.has_record_gap:
+            self._deferred_snapshot, self._earlier_records = [], b""
 
     def add_commit_point(self, agent: Agent) -> None:
         self.needs_sync = self.needs_sync or self._journal.needs_sync
@@ -140,11 +128,7 @@ class Committer:
             self._has_unwritten_payloads = False
             self._journal.committed_values[UNWRITTEN_PAYLOADS] = ()
         if self.needs_snapshot:
-            self._journal.begin_snapshot()
-            agent.write_snapshot()
-            self._index.write_snapshot()
-            self.needs_snapshot = self.has_record_gap = False
-            self._is_snapshot = True
+            self._write_snapshot(agent)
         self._journal.add_commit_point()
         self._time = agent.context.now
         self._ledger.record_commit(self._time)
@@ -161,104 +145,65 @@ class Committer:
         """Return whether a custody signal depends on commits after `durable_ticket`."""
         return self.needs_signal_sync or self.signal_ticket > durable_ticket
 
-    def write_commit(self, now: int, wait: bool) -> None:
-        """Write all commit points so far. With `wait`, they are durable.
-
-        With `defers_releases`, they are only queued.
-        """
-        self.queue_commit(now)
-        if not self.defers_releases:
-            self.write_queued_commits(None, wait)
-
-    def await_next_hop(self, now: int, node: int, time: int) -> None:
-        """Write nothing from here on before `node` has synced its events up to plan time `time`."""
-        self.queue_commit(now)
-        self._prerequisite = Prerequisite(node, time, now)
-
-    def get_prerequisite(self) -> Prerequisite | None:
-        """Return that of the first queued commit."""
-        return self._queue[0].prerequisite if self._queue else None
-
-    def is_queue_full(self) -> bool:
-        return self._queued_row_count > _MAX_QUEUED_ROWS or self._queued_size > _MAX_QUEUED_SIZE
-
-    def can_write_queue(self, synced_times: memoryview | None) -> bool:
-        """`synced_times` is that of the `SyncTable`; None ignores the prerequisites."""
-        prerequisite = self.get_prerequisite()
-        if prerequisite is None or synced_times is None:
-            return len(self._queue) > 0
-        synced_time: int = synced_times[prerequisite.node]
-        return synced_time > prerequisite.time
-
-    def apply_queued_records(self, records: list[bytes]) -> None:
-        """Update the store's `records` as if the queued commits had been written."""
-        for commit in self._queue:
-            if commit.is_snapshot:
-                records.clear()
-            records.append(commit.records)
-
-    def inherit_queue(self, crashed: "Committer") -> None:
-        """Take over the commits of `crashed`. The recovery has freed their retired extents."""
-        self._queue = crashed._queue
-        self._queued_row_count = crashed._queued_row_count
-        self.written_time = crashed.written_time
-        for commit in self._queue:
-            commit.retired_extents, commit.retired_size = [], 0
-
-    def queue_commit(self, now: int) -> None:
-        """Encode all commit points so far."""
+    def write_commit(self, now: int, wait: bool) -> int:
+        """Write all commit points so far, and return the ticket. With `wait`, it is durable."""
         if not self._journal.uncommitted_count:
             self._row_count = self._ledger.row_count
             self._time = now
-        if self.has_record_gap:
-            self._journal.take_commit(0, 0)
-        stored_time = max(self._time, self.paced_time)
-        records = self._journal.take_commit(stored_time, self.max_lag)
+        records = self._take_records()
         rows = self._ledger.take_rows(self._row_count)
-        commit = _QueuedCommit(now, records, rows, self._is_snapshot)
-        commit.stored_time = stored_time
-        commit.retired_extents, self._retired_extents = self._retired_extents, []
-        commit.retired_size = self._retired_size
-        commit.prerequisite, self._prerequisite = self._prerequisite, None
-        self._queue.append(commit)
-        self._queued_row_count += self._row_count
-        self._queued_size += self._retired_size
-        if self._is_snapshot:
-            self._snapshot_time = now
-        self._row_count = self._retired_size = 0
-        self._is_snapshot = False
-
-    def write_queued_commits(self, synced_times: memoryview | None, wait: bool) -> int:
-        """Join the commits for which `can_write_queue` holds. Return their ticket, or else 0."""
-        commits: list[_QueuedCommit] = []
-        records: list[bytes] = []
-        while self.can_write_queue(synced_times):
-            commit = self._queue.popleft()
-            commits.append(commit)
-            if commit.is_snapshot:
-                records.clear()
-            records.append(commit.records)
-        if not commits:
-            return 0
-        rows = b"".join([commit.rows for commit in commits])
-        self._queued_row_count -= len(rows) // ROW_BYTES
         if self.ledger_prefix is not None:
             rows = self.ledger_prefix.remove_stored_rows(rows)
         store = self.store
-        is_snapshot = any(commit.is_snapshot for commit in commits)
-        ticket = store.commit(b"".join(records), rows, snapshot=is_snapshot, wait=wait)
-        if commits[-1].records:
-            self.written_time = commits[-1].stored_time
+        ticket = store.commit(records, rows, snapshot=self._is_snapshot, wait=wait)
+        self._stored_confirmed_time = self.confirmed_time
         if self.needs_sync:
             self.sync_ticket = ticket
         if self.needs_sync or self.needs_signal_sync:
             self.signal_ticket = ticket
-        self.needs_sync = self.needs_signal_sync = False
-        extents = [extent for commit in commits for extent in commit.retired_extents]
-        if extents:
-            self._queued_size -= sum([commit.retired_size for commit in commits])
-            self._released_extents.append((commits[-1].time, merge_extents(extents)))
-            self.free_released_space(self._confirmed_time)
-        if store.needs_snapshot():
-            self.request_snapshot()
+        self.needs_sync = self.needs_signal_sync = self._is_snapshot = False
+        if self._retired_extents:
+            self._released_extents.append((now, merge_extents(self._retired_extents)))
+            self._retired_extents = []
+        self._row_count = self._retired_size = 0
+        self.free_released_space(self.confirmed_time)
+        if not self._deferred_snapshot and store.needs_snapshot():
+            self.needs_snapshot = True
         return ticket
+
+    def _write_snapshot(self, agent: Agent) -> None:
+        """Defer a snapshot that omits unconfirmed releases; the log continues meanwhile."""
+        journal = self._journal
+        is_deferred = journal.transfer_time > self.confirmed_time and not self.has_record_gap
+        if is_deferred:
+            journal.add_commit_point()
+            self._earlier_records = self._take_commit()
+        journal.begin_snapshot()
+        agent.write_snapshot()
+        self._index.write_snapshot()
+        if is_deferred:
+            journal.add_commit_point()
+            self._deferred_snapshot = [self._take_commit()]
+            self._snapshot_time = journal.transfer_time
+        else:
+            self._is_snapshot = True
+        self.needs_snapshot = self.has_record_gap = False
+
+    def _take_commit(self) -> bytes:
+        time = max(self._time, self.paced_time)
+        return self._journal.take_commit(time, self.max_lag, self.confirmed_time)
+
+    def _take_records(self) -> bytes:
+        """Return the records of the next store commit. Set `_is_snapshot` if one is confirmed."""
+        if self.has_record_gap:
+            self._take_commit()
+        records = self._take_commit()
+        if not self._deferred_snapshot:
+            return records
+        self._deferred_snapshot.append(records)
+        earlier_records, self._earlier_records = self._earlier_records, b""
+        if self._snapshot_time > self.confirmed_time:
+            return earlier_records + records
+        self._is_snapshot = True
+        commits, self._deferred_snapshot = self._deferred_snapshot, []
+        return b"".join(commits)

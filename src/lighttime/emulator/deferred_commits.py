@@ -1,9 +1,9 @@
 """Store commits of an unpaced run, for which no frame waits.
 
-A custody signal may therefore precede the sync of its sender's copy. Its receiver runs on, but
-writes the release only after that sync. It keeps the released bytes on its disk until all neighbors
-have synced past the release, and have logged the frames from which a restart would compute their
-copies again.
+A custody signal may therefore precede the sync of its sender's copy, so its receiver writes the
+release as tentative. A later commit confirms it, once all neighbors have synced past the release,
+and have logged the frames from which a restart would compute their copies again. No sync waits for
+that of another node (journal/tentative-releases.md).
 """
 
 from collections import deque
@@ -11,7 +11,6 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.emulator.committer import Prerequisite
 from lighttime.emulator.context import NodeContext
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.sync.table import SYNC_REQUEST
@@ -34,26 +33,17 @@ class DeferredCommits:
         self._logged_times: memoryview = context.table.logged_times.data
         self._step_time = 0
         self._unsynced_times = context.table.unsynced_times
-        self._synced_times: memoryview = context.table.synced_times.data
         self._unwritten_time = 0  # of the earliest event that no store commit has
-        self._has_new_events = True  # since this class last queued a commit
-        self._requested_prerequisite: Prerequisite | None = None
         self._unsynced: deque[tuple[int, int]] = deque()  # (ticket, time of its earliest event)
 
     def attach_node(self) -> None:
         """Take over the commits of the synchronizer's node, whose store is newly opened."""
         self._unsynced.clear()
-        self._sync.node.committer.defers_releases = True
         self.release_synced_commits()
-
-    def detach_node(self) -> None:
-        """Let the node write its own commits. `flush_commits` must have returned True."""
-        self._sync.node.committer.defers_releases = False
 
     def begin_step(self, time: int) -> None:
         """Note that events from plan time `time` on are about to run."""
         self._step_time = time
-        self._has_new_events = True
         if self._unwritten_time == NEVER:
             self._unwritten_time = time
             self._publish_unsynced_time()
@@ -69,27 +59,27 @@ class DeferredCommits:
             self._emitted_times[node.index] = node.now + 1
 
     def write_commit(self, wait: bool) -> None:
-        """Queue the new events, and write the queued commits that no next hop holds back."""
+        """Write the new events, or a confirmation that frees space. With `wait`, sync all."""
         node = self._sync.node
         committer = node.committer
-        if self._has_new_events and not node.has_crashed:  # a crash has queued all that it keeps
-            committer.queue_commit(node.now)
-        self._has_new_events = False
-        wait = wait or len(self._unsynced) >= _MAX_UNSYNCED_COUNT
-        if ticket := committer.write_queued_commits(self._synced_times, wait):
-            self._unsynced.append((ticket, self._unwritten_time))
-        prerequisite = committer.get_prerequisite()
-        self._unwritten_time = NEVER if prerequisite is None else prerequisite.arrival_time
+        committer.confirm_releases(min(self._get_confirmed_time(), node.now))
+        if self._unwritten_time < NEVER or committer.can_free_space() or (wait and self._unsynced):
+            wait = wait or len(self._unsynced) >= _MAX_UNSYNCED_COUNT
+            self._unsynced.append((committer.write_commit(node.now, wait), self._unwritten_time))
+            self._unwritten_time = NEVER
         self.release_synced_commits()
 
-    def flush_commits(self) -> bool:
-        """Write and sync all that no next hop holds back. Return whether that is everything."""
+    def confirm_all_releases(self) -> bool:
+        """Sync all events. Return whether the neighbors' syncs have let it confirm all releases."""
         self.write_commit(True)
-        self.request_next_hop_sync()
-        return self.get_unsynced_time() == NEVER
-
-    def can_write_queue(self) -> bool:
-        return self._sync.node.committer.can_write_queue(self._synced_times)
+        node = self._sync.node
+        time = node.committer.get_tentative_time()
+        if time > self._get_neighbor_time():
+            return False
+        if time >= 0:
+            node.committer.confirm_releases(time)
+            node.committer.write_commit(node.now, True)
+        return True
 
     def release_synced_commits(self) -> None:
         """Publish and use the progress of syncs."""
@@ -99,25 +89,14 @@ class DeferredCommits:
             while self._unsynced and self._unsynced[0][0] <= durable_ticket:
                 self._unsynced.popleft()
         self._publish_unsynced_time()
-        confirmed_time = self._get_confirmed_time()
-        committer.free_released_space(confirmed_time)
+        committer.store.trim_free_extents()  # an idle node makes no commit
         if committer.protected_size:
             own_time = min(self._sync.clock.safe_time, self.get_unsynced_time())
-            committer.release_protected_payloads(min(confirmed_time, own_time))
-
-    def request_next_hop_sync(self) -> None:
-        """Ask the node for which the first queued commit waits to sync, once."""
-        prerequisite = self._sync.node.committer.get_prerequisite()
-        if prerequisite is not None and prerequisite is not self._requested_prerequisite:
-            self._requested_prerequisite = prerequisite
-            self._sync.clock.wake_process(self._routes[prerequisite.node], SYNC_REQUEST)
+            committer.release_protected_payloads(min(self._get_confirmed_time(), own_time))
 
     def request_neighbor_syncs(self) -> None:
         for neighbor in self._neighbors.tolist():
             self._sync.clock.wake_process(self._routes[neighbor], SYNC_REQUEST)
-
-    def have_neighbors_synced(self) -> bool:
-        return self._get_neighbor_time() >= self._sync.node.now
 
     def _get_neighbor_time(self) -> int:
         return int(self._unsynced_times[self._neighbors].min(initial=NEVER))
@@ -134,13 +113,8 @@ class DeferredCommits:
         return min(replay_time, self._get_neighbor_time())
 
     def get_unsynced_time(self) -> int:
-        return self._unsynced[0][1] if self._unsynced else self._unwritten_time
+        # A commit that only confirms releases has no event.
+        return min([self._unwritten_time, *[time for _, time in self._unsynced]])
 
     def _publish_unsynced_time(self) -> None:
-        node = self._sync.node
-        unsynced_time = self._unsynced_times[node.index] = self.get_unsynced_time()
-        synced_time = min(unsynced_time, node.now + 1)
-        if synced_time > self._synced_times[node.index]:
-            self._synced_times[node.index] = synced_time
-            if len(self._remote_neighbors):
-                self._sync.clock.wake_process(self._table.coordinator, SYNC_REQUEST)
+        self._unsynced_times[self._sync.node.index] = self.get_unsynced_time()

@@ -45,14 +45,21 @@ class EmulatedNode(ChannelOutput):
 
     At equal times, the start comes first, then a scripted crash, then frames by link and order of
     transmission, then timers.
+
+    With `is_successor`, the node continues after a scripted crash, which keeps tentative releases.
     """
 
     def __init__(
-        self, run_config: RunConfig, index: int, store: Store, recovery: Recovery | None = None
+        self,
+        run_config: RunConfig,
+        index: int,
+        store: Store,
+        recovery: Recovery | None = None,
+        is_successor: bool = False,
     ) -> None:
         if recovery is None:
             recovery = store.recover()
-        state = DurableState(recovery.records)
+        state = DurableState(recovery.records, applies_tentative=is_successor)
         recovery.records.clear()  # frees the memory; `state` has a copy
         self.index = index
         self.now = state.time
@@ -60,7 +67,9 @@ class EmulatedNode(ChannelOutput):
         self.has_crashed = False
         self.has_started = False
         self.is_closed = False
-        self._is_successor = False  # it has the frames that were in flight at a scripted crash
+        self._is_successor = (
+            is_successor  # it has the frames that were in flight at a scripted crash
+        )
         self.has_run = not state.is_new  # events up to `now` may have been processed
         self.lag = 0  # paced runs: wall nanoseconds by which the current event is late
         self.burst_observer: Callable[[int, Burst], None] | None = None
@@ -126,10 +135,10 @@ class EmulatedNode(ChannelOutput):
         )
         self._traffic = Traffic(self.agent, self.payloads)
 
-    def create_successor(self, store: Store, recovery: Recovery | None = None) -> "EmulatedNode":
+    def create_successor(self, store: Store) -> "EmulatedNode":
         """Return the incarnation after a scripted crash, with the frames that are in flight."""
-        successor = EmulatedNode(self._run_config, self.index, store, recovery)
-        successor._is_successor = True
+        successor = EmulatedNode(self._run_config, self.index, store, is_successor=True)
+        successor.committer.inherit_state(self.committer)
         successor._inbox = self._inbox
         successor.burst_observer = self.burst_observer
         successor.splits_batches = self.splits_batches
@@ -320,12 +329,6 @@ class EmulatedNode(ChannelOutput):
         if is_passive_event:
             assert len(self.outbox) == frame_count and self.context.get_next_deadline() >= deadline
 
-    def _await_signal_source(self, batch: Batch) -> None:
-        block = None if batch.tail is None else batch.tail.block
-        signal = None if block is None else block.signal
-        if signal is not None and signal.accepted and signal.destination == self.index:
-            self.committer.await_next_hop(self.now, signal.source, signal.created)
-
     def _process_frame(self, is_up: bool) -> Batch:
         inbound = self._inbox.pop_timer()
         assert isinstance(inbound, InboundFrame)
@@ -333,8 +336,6 @@ class EmulatedNode(ChannelOutput):
         end: int = frame.end
         arrival: int = frame.arrival
         if is_up and arrival + self._processing_delay > self._last_crash_time:
-            if self.committer.defers_releases:
-                self._await_signal_source(frame.batch)
             redundant_size = self.agent.receive_batch(peer, link, arrival, frame.batch)
             wall_delay = 0
             if self._speed:

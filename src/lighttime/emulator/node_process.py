@@ -154,7 +154,7 @@ def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Sync
     if run_config.speed is None or (run_config.fast_forward and not context.has_left_fast_forward):
         log = open_frame_log(context)
     if log is not None and run_config.speed is None:
-        store, stored_time = open_unpaced_store(context, log)
+        store, stored_time, confirmed_time = open_unpaced_store(context, log)
     else:
         store, recovery = recover_store(context)
         state = DurableState([] if log is None else recovery.records)
@@ -166,10 +166,13 @@ def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Sync
         if recovery.records and ("closed" in state.values or not log.end_time):
             # The ledger cannot be continued. The frame log of another release counts as empty.
             store.clear()
-        stored_time = state.time
+        stored_time, confirmed_time = state.time, state.confirmed_time
     context.table.reached_times[context.node] = stored_time + 1
-    restored = checkpoints.restore_node(store, log)
-    return restored or Synchronizer(context, create_initial_node(context, store), log)
+    sync = checkpoints.restore_node(store, log)
+    sync = sync or Synchronizer(context, create_initial_node(context, store), log)
+    # A replay repeats the releases that an earlier process has confirmed.
+    sync.node.committer.confirm_releases(min(confirmed_time, log.end_time - 1))
+    return sync
 
 
 def _run_incarnations(
@@ -240,7 +243,7 @@ def _run_unpaced(
         _close_unpaced(context, sync, loop)
         return True
     committer = sync.node.committer
-    committer.free_released_space(NEVER)
+    committer.confirm_releases(NEVER)
     committer.paced_time = run_config.fast_forward
     committer.write_commit(sync.node.now, True)
     committer.release_protected_payloads(NEVER)
@@ -250,7 +253,7 @@ def _run_unpaced(
 def _run_paced(
     context: NodeContext, sync: Synchronizer, status: StatusWriter, listeners: list[socket.socket]
 ) -> None:
-    context.table.synced_times[context.node] = NEVER  # a paced node signals only synced copies
+    context.table.unsynced_times[context.node] = NEVER  # a paced node signals only synced copies
     loop = NodeLoop(context, sync, status)
     tcpcl = _serve_applications(context, loop, listeners)
     if sync.inbox.log is None:

@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Final
 
 from lighttime.emulator.capture.recorder import delete_captures, list_captured_links
-from lighttime.emulator.committer import Committer
 from lighttime.emulator.context import NodeContext, record_step
 from lighttime.emulator.ledger_prefix import LedgerPrefix, OutdatedStoreError
 from lighttime.emulator.node import EmulatedNode
@@ -105,23 +104,25 @@ def _write_time(time: int, path: Path) -> None:
     sync_path(path.parent)
 
 
-def open_unpaced_store(context: NodeContext, log: FrameLog) -> tuple[Store, int]:
+def open_unpaced_store(context: NodeContext, log: FrameLog) -> tuple[Store, int, int]:
     """Open the store of an unpaced run, or replace it if its ledger cannot be continued.
 
-    Also return the latest plan time of it and those it replaced, which a stop must reach again.
+    Also return the latest plan time of it and those it replaced, which a stop must reach again,
+    and the time up to which they have no tentative release.
     """
     store, recovery = recover_store(context)
     state = DurableState(recovery.records)
     path = context.frame_directory / f"{context.node}.time"
-    stored_time = state.time
+    replaced_time = 0
     with suppress(FileNotFoundError, ValueError):  # a damaged file counts as missing, like a log
-        stored_time = max(stored_time, int(path.read_bytes()))
+        replaced_time = int(path.read_bytes())
+    stored_time = max(state.time, replaced_time)
     if state.is_new or (log.end_time and "closed" not in state.values):
-        return store, stored_time
+        return store, stored_time, max(state.confirmed_time, replaced_time)
     store.close()
     create_entry(path, partial(_write_time, stored_time))
     _delete_store(context)
-    return recover_store(context)[0], stored_time
+    return recover_store(context)[0], stored_time, stored_time
 
 
 def create_initial_node(context: NodeContext, store: Store) -> EmulatedNode:
@@ -134,18 +135,6 @@ def create_initial_node(context: NodeContext, store: Store) -> EmulatedNode:
     return node
 
 
-def _apply_queued_commits(committer: Committer, recovery: Recovery) -> None:
-    """A replay cannot wait for the next hops, so a successor also recovers from the queue."""
-    if committer.get_prerequisite() is None:
-        return
-    state = DurableState(recovery.records)
-    if not recovery.records or state.time < committer.written_time:
-        raise OutdatedStoreError(
-            f"the store ends at plan time {state.time}; expected {committer.written_time}"
-        )
-    committer.apply_queued_records(recovery.records)
-
-
 def open_successor(context: NodeContext, sync: Synchronizer) -> None:
     """Recover the node after a scripted crash. Its store must have been closed."""
     crashed = sync.node
@@ -153,18 +142,11 @@ def open_successor(context: NodeContext, sync: Synchronizer) -> None:
         raise OutdatedStoreError(
             f"the store has had no snapshot between a checkpoint and the crash at {crashed.now}"
         )
-    store = context.open_store()
-    recovery = store.recover()
-    _apply_queued_commits(crashed.committer, recovery)
-    sync.replace_node(crashed.create_successor(store, recovery))
+    sync.replace_node(crashed.create_successor(context.open_store()))
     if not sync.node.has_run or sync.node.now < crashed.now:
         raise OutdatedStoreError(
             f"the store ends at plan time {sync.node.now}; expected the crash at {crashed.now}"
         )
-    committer, previous = sync.node.committer, crashed.committer
-    committer.inherit_queue(previous)
-    committer.ledger_prefix = previous.ledger_prefix
-    committer.protect_stored_payloads(previous.protected_size, previous.protected_time)
 
 
 def get_frame_log_path(context: NodeContext) -> Path:
@@ -200,26 +182,23 @@ def _protect_stored_payloads(context: NodeContext, node: EmulatedNode, log: Fram
     time = max(log.end_time, table.reached_times[node.index], table.emitted_times[node.index])
     end_time = min(int(time) + _PROTECTION_MARGIN, context.run_config.plan.end)
     node.committer.protect_stored_payloads(node.committer.store.get_payload_size(), end_time)
-    node.committer.free_released_space(NEVER)
 
 
 def _run_events(context: NodeContext, sync: Synchronizer, end_time: int) -> None:
     """No neighbor can advance before this node has joined, so a replay never waits for a sync."""
+    neighbors = context.run_config.plan.get_neighbors(context.node)
+    synced_time = int(context.table.unsynced_times.take(neighbors).min(initial=NEVER))
+    sync.node.committer.confirm_releases(min(synced_time, end_time - 1))
     time = sync.inbox.get_next_time()
     while time < end_time:
         node = sync.node
-        committer = node.committer
-        committer.defers_releases = True
         node.run_event(time)
         if node.outbox:
             sync.collect_frames()
         if node.has_crashed:
-            committer.write_queued_commits(context.table.synced_times.data, False)
-            committer.store.close()
+            node.committer.store.close()
             open_successor(context, sync)
-        elif committer.is_write_due() or committer.is_queue_full():
-            committer.queue_commit(node.now)
-            committer.write_queued_commits(context.table.synced_times.data, False)
-            if committer.is_queue_full():
-                committer.write_queued_commits(None, False)
+        elif node.committer.is_write_due():
+            node.committer.write_commit(node.now, False)
+            node.committer.free_released_space(NEVER)  # the earlier process's bytes are protected
         time = sync.inbox.get_next_time()

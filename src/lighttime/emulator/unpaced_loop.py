@@ -24,7 +24,7 @@ _MAX_UNLOGGED_SIZE: Final = 64_000
 _MIN_COMMIT_PERIOD: Final = 100 * MILLISECOND
 _COMMIT_PERIOD_PER_NODE: Final = 4 * MILLISECOND
 _STATUS_PERIOD_DIVISOR: Final = 4
-_SYNC_POLL_PERIOD_DIVISOR: Final = 50
+_SYNC_POLL_PERIOD: Final = 2 * MILLISECOND
 
 
 class UnpacedLoop:
@@ -52,15 +52,11 @@ class UnpacedLoop:
         node_count = len(context.routes) - context.routes.count(context.table.coordinator)
         self._commit_period = max(_MIN_COMMIT_PERIOD, node_count * _COMMIT_PERIOD_PER_NODE)
         self._status_period = max(_MIN_COMMIT_PERIOD, self._commit_period // _STATUS_PERIOD_DIVISOR)
-        self._sync_poll_period = self._commit_period // _SYNC_POLL_PERIOD_DIVISOR
         self._commit_deadline = 0
         self._status_deadline = 0
         self._wake_deadline = 0  # later, so that a grant usually comes first
         self._is_halted = False
-        # Plan times. The node polls until it has synced the events before the first two.
-        self._requested_time = 0  # a process waits for those events
-        self._overdue_time = 0  # they are older than a commit period
-        self._commit_time = 0  # as of the last periodic commit
+        self._requested_time = 0  # a neighbor waits for the sync of the events before this time
         self._has_finished = False
         if run_config.speed is None:
             status.phase = PHASE_RUNNING
@@ -95,9 +91,8 @@ class UnpacedLoop:
                 break
             else:
                 now = sync.wait_for_grant(now, self._wake_deadline - now)
-        while not self._commits.flush_commits():
-            sync.wait_for_input(self._sync_poll_period)
-        self._commits.detach_node()
+        while not self._commits.confirm_all_releases():
+            sync.wait_for_input(self._status_period)
 
     def is_complete(self) -> bool:
         """Return whether the node has run all events of this loop."""
@@ -149,8 +144,7 @@ class UnpacedLoop:
         )
 
     def _is_blocked(self) -> bool:
-        sync = self._sync
-        return self._is_halted or sync.is_blocked() or sync.node.committer.is_queue_full()
+        return self._is_halted or self._sync.is_blocked()
 
     def _begin_generation(self) -> None:
         clock = self._sync.clock
@@ -183,21 +177,11 @@ class UnpacedLoop:
             self._sync.outbox.drop_logged_messages()
             self._sync.outbox.close_idle_connections()
             commits.write_commit(False)
-            self._overdue_time, self._commit_time = self._commit_time, node.now + 1
-        elif commits.can_write_queue():
-            commits.write_commit(False)
         if is_checkpoint_due:
             self._checkpoints.write_checkpoint(self._sync)
         commits.release_synced_commits()
-        unsynced_time = commits.get_unsynced_time()
-        if is_awaited := (
-            unsynced_time < self._requested_time
-            or node.has_crashed
-            or node.committer.is_queue_full()
-        ):
-            commits.request_next_hop_sync()
-        is_urgent = is_awaited or unsynced_time < self._overdue_time
-        period = self._sync_poll_period if is_urgent else self._status_period
+        is_urgent = node.has_crashed or commits.get_unsynced_time() < self._requested_time
+        period = _SYNC_POLL_PERIOD if is_urgent else self._status_period
         self._status_deadline = now + period - now % period
         self._wake_deadline = self._status_deadline + period // 2
         self._status.write_status(self._end_time + (self._pacing_time < NEVER))
@@ -206,18 +190,20 @@ class UnpacedLoop:
         """Finish a node that has no event left, and return whether the loop must end."""
         if self._sync.node.has_crashed:
             # Recovery frees the extents of all released copies.
-            return self._commits.flush_commits() and self._commits.have_neighbors_synced()
+            return self._commits.confirm_all_releases()
         if not self._has_finished and self.is_complete():
             self._write_log()
-            self._requested_time = NEVER
-            if self._commits.flush_commits():
+            if self._pacing_time == NEVER:
+                self._commits.write_commit(True)
                 self._has_finished = True
                 self._status.phase = PHASE_FINISHED
-                if self._pacing_time < NEVER:
-                    record_completion(self._context, self._log)
-                    # Once the clock has started, the store cannot be recomputed.
-                    check_store_location(self._store_directory, self._sync.node.committer.store)
-                    self._status.phase = PHASE_RUNNING
+            elif self._commits.confirm_all_releases():  # a paced node recovers from its store
+                self._has_finished = True
+                self._status.phase = PHASE_FINISHED
+                record_completion(self._context, self._log)
+                # Once the clock has started, the store cannot be recomputed.
+                check_store_location(self._store_directory, self._sync.node.committer.store)
+                self._status.phase = PHASE_RUNNING
             self._run_periodic_tasks(monotonic_ns())
         row = self._status.row
         # A paced neighbor closes without the coordinator, which then cannot halt this node.

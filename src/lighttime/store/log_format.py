@@ -15,7 +15,7 @@ from xxhash import xxh3_64_digest
 
 from lighttime.store.errors import CorruptStoreError, StoreError
 
-FORMAT_VERSION: Final = 2  # version 1 differs only in the encoding of `Frame.records`
+FORMAT_VERSION: Final = 3  # versions 1 and 2 differ only in the encoding of `Frame.records`
 SECTOR_SIZE: Final = 512  # a write of one aligned sector is assumed to be atomic
 SALT_SIZE: Final = 8
 _MAGIC: Final = b"LTSTORE\n"

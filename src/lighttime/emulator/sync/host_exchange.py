@@ -221,9 +221,6 @@ class HostExchange(MeshHandler):
         if isinstance(record, Round):
             self._table.unsynced_times[self._host_nodes[peer]] = record.unsynced_time
             self._table.remote_replay_times[self._host_nodes[peer]] = record.replay_time
-            if record.synced_times:
-                synced_times = np.frombuffer(record.synced_times, np.int64)
-                self._table.synced_times[self._host_nodes[peer]] = synced_times
             self._rounds.receive_round(peer, record)
         elif isinstance(record, LoggedFrames):
             for descriptor in decode_chunk(record.chunk):
@@ -301,10 +298,12 @@ class HostExchange(MeshHandler):
         )
         # Closed nodes acknowledge no frame, so the times of repeated ones would bound them forever.
         is_final = table.header[IS_CLOSING] and self._are_logs_complete()
-        blank = Round(0, int(table.unsynced_times[nodes].min()), replay_time, is_behind=is_behind)
-        if self._numbered_end_time:
-            blank.synced_times = table.synced_times[nodes].tobytes()
-        message = self._rounds.start_round(blank, self._numbered_end_time if is_final else 0)
+        message = self._rounds.start_round(
+            int(table.unsynced_times[nodes].min()),
+            replay_time,
+            is_behind,
+            self._numbered_end_time if is_final else 0,
+        )
         if message is None:
             return b""
         if message.event_times and self._context.run_config.speed is not None:

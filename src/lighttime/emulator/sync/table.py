@@ -54,7 +54,7 @@ IS_CLOSING: Final = 2  # 1 once all nodes have halted
 CAN_SPIN: Final = 3  # 1 if the machine has idle cores, on which processes may poll
 SLOWEST_NODE: Final = 8
 _HEADER_WIDTH: Final = 16
-_ARRAY_COUNT: Final = 13
+_ARRAY_COUNT: Final = 12
 
 # Columns of `SyncTable.slots`; see `dispatch`. Slot numbers start at 1.
 MAX_SLOT_COUNT: Final = 256
@@ -103,7 +103,6 @@ class SyncTable:
         self.unlogged_times = arrays[9]  # its earlier frames follow from the node's frame log
         self.remote_replay_times = arrays[10]  # of a remote node: its host's `get_replay_time`
         self.has_logged_time = arrays[11]  # 1 once the node's frame log has been opened
-        self.synced_times = arrays[12]  # the node has run and synced all its earlier events
 
     def has_halted(self) -> bool:
         """Return whether the unpaced nodes of this host run no further event."""

@@ -154,7 +154,12 @@ class Custodian:
             holding.header, bundle_range.first, bundle_range.count
         )
         self._journal.record_release(
-            holding.header, bundle_range.first, bundle_range.count, self.context.now, size
+            holding.header,
+            bundle_range.first,
+            bundle_range.count,
+            self.context.now,
+            size,
+            peer >= 0,
         )
         holding.record_release(
             bundle_range.first, bundle_range.count, peer, depth, custody_id, reason

@@ -29,6 +29,7 @@ class Journal:
         self.needs_sync = False
         self._first_release_time = -1
         self._released_size = 0
+        self.transfer_time = -1  # of the latest release to a next hop
 
     def set_value(self, name: str, numbers: tuple[int, ...]) -> None:
         """Store `numbers` under `name`; an empty tuple deletes it."""
@@ -63,9 +64,16 @@ class Journal:
         self.uncommitted_count += 1
         self.needs_commit = True
 
-    def record_release(self, header: Header, first: int, count: int, now: int, size: int) -> None:
-        """Also bound the disk space and the duplicates that uncommitted releases can cost."""
-        self.writer.write_drop(header, first, count)
+    def record_release(
+        self, header: Header, first: int, count: int, now: int, size: int, is_transfer: bool
+    ) -> None:
+        """Also bound the disk space and the duplicates that uncommitted releases can cost.
+
+        With `is_transfer`, the copy of a next hop replaces this one.
+        """
+        if is_transfer:
+            self.transfer_time = now
+        self.writer.write_drop(header, first, count, now if is_transfer else -1)
         self.uncommitted_count += 1
         if self._first_release_time < 0:
             self._first_release_time = now
@@ -99,9 +107,11 @@ class Journal:
         self._uncommitted_values = values
         self.add_commit_point()
 
-    def take_commit(self, time: int, max_lag: int) -> bytes:
+    def take_commit(self, time: int, max_lag: int, confirmed_time: int) -> bytes:
         """Remove and encode the changes up to the last commit point."""
-        commit = self.writer.take_commit(self._committed_size, self.committed_values, time, max_lag)
+        commit = self.writer.take_commit(
+            self._committed_size, self.committed_values, time, max_lag, confirmed_time
+        )
         self._committed_size = 0
         self.committed_values = {}
         return commit

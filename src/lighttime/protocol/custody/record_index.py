@@ -4,13 +4,18 @@ These bundles have a header each. Objects for their records would take most of t
 of a restart (journal/lazy-recovery.md).
 """
 
+from typing import Final
+
 import numpy as np
 
 from lighttime.ledger.schema import FLOW_STREAM, STREAM_KIND_SHIFT
+from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
 from lighttime.protocol.bp.header import PACKED_FIELDS
 from lighttime.protocol.custody import record_kernels, records
 from lighttime.protocol.custody.records import WORD_SIZE, Hold, Location, RecordReader, RecordWriter
+
+_TIMED_DROP: Final = records.DROP | records.DROP_TIME + 1 << records.KIND_BITS  # its first word
 
 
 def warm_up() -> None:
@@ -19,13 +24,21 @@ def warm_up() -> None:
 
 
 class RecordIndex:
-    """Has one row for each client bundle or expiry report in custody after the records `data`."""
+    """Has one row for each client bundle or expiry report in custody after the records `data`.
 
-    def __init__(self, data: bytes) -> None:
+    Unless `applies_tentative`, it omits the releases after the last commit's confirmed time.
+    """
+
+    def __init__(self, data: bytes, applies_tentative: bool = False) -> None:
         self.reader = RecordReader(data)
         self._words: IntArray = np.frombuffer(data, "<i8")
         words = self._words
         positions = record_kernels.locate_records(words)
+        self.confirmed_time = self.reader.read_confirmed_time(positions.item(-1)) if data else NEVER
+        if self.confirmed_time < NEVER and not applies_tentative:
+            drops = np.flatnonzero(words.take(positions) == _TIMED_DROP)
+            times = self._read_words(positions.take(drops), records.DROP_TIME)
+            positions = np.delete(positions, drops[times > self.confirmed_time])
         is_indexed = words.take(positions) % (1 << records.KIND_BITS) <= records.LOCATION
         is_indexed &= (
             self._read_words(positions, records.STREAM) >> STREAM_KIND_SHIFT != FLOW_STREAM

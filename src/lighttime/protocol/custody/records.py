@@ -8,6 +8,7 @@ import msgspec
 from librt.strings import BytesWriter, read_i64_le, write_i64_le
 from mypy_extensions import i64, mypyc_attr
 
+from lighttime.plan.constants import NEVER
 from lighttime.protocol.bp.header import Header, pack_header, unpack_header
 
 Values = dict[str, tuple[int, ...]]  # named counters and tuples; in a commit, () is a deletion
@@ -29,12 +30,13 @@ OFFSET: Final = 4
 LENGTH: Final = 5
 HOLD_DEPTH: Final = 6
 HOLD_HEADER: Final = 7  # a byte string; the gaps follow it
+DROP_TIME: Final = 6  # only in a release to a next hop
 LOCATION_POSITION: Final = 6
 EXTENT_POSITION: Final = 7
 EXTENT_SIZE: Final = 8
 COMMIT_TIME: Final = 1
 COMMIT_MAX_LAG: Final = 2
-COMMIT_VALUES: Final = 3  # a byte string
+COMMIT_VALUES: Final = 3  # a byte string; the confirmed time follows it, unless that is NEVER
 
 _encode_values: Final = msgspec.msgpack.Encoder().encode
 _decode_values: Final = msgspec.msgpack.Decoder(Values).decode
@@ -143,11 +145,17 @@ class RecordWriter:
         for bound in gaps:
             write_i64_le(buffer, bound)
 
-    def write_drop(self, header: Header, first: int, count: int) -> None:
-        """Record that bundles left custody."""
-        buffer = self._begin_record(DROP, LENGTH + 1, header.stream, first, count)
+    def write_drop(self, header: Header, first: int, count: int, time: int = -1) -> None:
+        """Record that bundles left custody.
+
+        With a plan `time`, the release is tentative until a commit's confirmed time reaches it.
+        """
+        word_count = DROP_TIME if time < 0 else DROP_TIME + 1
+        buffer = self._begin_record(DROP, word_count, header.stream, first, count)
         write_i64_le(buffer, header.offset)
         write_i64_le(buffer, header.length)
+        if time >= 0:
+            write_i64_le(buffer, time)
 
     def write_location(self, location: Location) -> None:
         buffer = self._begin_record(
@@ -163,20 +171,26 @@ class RecordWriter:
         """Record that submissions were handed to the application."""
         self._begin_record(DELIVERY, COUNT + 1, stream, first, count)
 
-    def take_commit(self, size: int, values: Values, time: int, max_lag: int) -> bytes:
+    def take_commit(
+        self, size: int, values: Values, time: int, max_lag: int, confirmed_time: int = NEVER
+    ) -> bytes:
         """Remove the first `size` bytes of records, and return them followed by a COMMIT record.
 
         The node restarts at plan time `time`; `max_lag` is its largest lag in wall nanoseconds.
+        The next hops have synced their copies of all bundles released up to `confirmed_time`.
         """
         buffer, self._buffer = self._buffer, BytesWriter()
         if size < len(buffer):
             self._buffer.write(buffer.getvalue()[size:])
             buffer.truncate(size)
         encoded: bytes = _encode_values(values) if values else b""
-        write_i64_le(buffer, COMMIT | COMMIT_VALUES + 1 + _count_words(len(encoded)) << KIND_BITS)
+        word_count = COMMIT_VALUES + 1 + _count_words(len(encoded)) + int(confirmed_time < NEVER)
+        write_i64_le(buffer, COMMIT | word_count << KIND_BITS)
         write_i64_le(buffer, time)
         write_i64_le(buffer, max_lag)
         _write_string(buffer, encoded)
+        if confirmed_time < NEVER:
+            write_i64_le(buffer, confirmed_time)
         return buffer.getvalue()
 
     def _begin_record(
@@ -233,6 +247,11 @@ class RecordReader:
     def read_values(self, position: int) -> Values:
         encoded = self._read_string(position + COMMIT_VALUES)
         return _decode_values(encoded) if encoded else {}
+
+    def read_confirmed_time(self, position: int) -> int:
+        word_index = COMMIT_VALUES + 1 + _count_words(self.read_word(position + COMMIT_VALUES))
+        is_present = word_index < self.read_word(position) >> KIND_BITS
+        return self.read_word(position + word_index) if is_present else NEVER
 
     def _read_string(self, index: int) -> bytes:
         start = (index + 1) * WORD_SIZE

@@ -40,9 +40,12 @@ def _merge_holds(holds: list[Hold]) -> list[Hold]:
 
 
 class DurableState:
-    """The result of applying `commits` in order. It does not depend on when snapshots were made."""
+    """The result of applying `commits` in order. It does not depend on when snapshots were made.
 
-    def __init__(self, commits: list[bytes]) -> None:
+    A copy whose release is tentative stays in custody, unless `applies_tentative`.
+    """
+
+    def __init__(self, commits: list[bytes], applies_tentative: bool = False) -> None:
         self.is_new = not commits
         self.time = 0
         self.max_lag = 0
@@ -51,7 +54,9 @@ class DurableState:
         self.locations = LocationTable()  # includes those of bundles that have left custody
         self._holds: dict[tuple[int, int, int], list[Hold]] = {}  # by stream, offset and length
         # Of the bundles whose records are not applied.
-        self.index = RecordIndex(b"".join([migrate_commit(commit) for commit in commits]))
+        data = b"".join([migrate_commit(commit) for commit in commits])
+        self.index = RecordIndex(data, applies_tentative)
+        self.confirmed_time = self.index.confirmed_time if commits else -1
         for position in self.index.other_positions.data:
             self.apply_record(self.index.reader, position)
 

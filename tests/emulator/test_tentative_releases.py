@@ -1,0 +1,139 @@
+"""In an unpaced run, a release takes effect on the disk only after the next hop's sync."""
+
+import shutil
+from functools import partial
+from random import Random
+
+import pytest
+
+from lighttime.emulator.ledger_prefix import OutdatedStoreError
+from lighttime.emulator.recomputation import replay_frame_log
+from lighttime.emulator.sync.frame_message import MessageHeader
+from lighttime.ledger import schema
+from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
+from lighttime.protocol.custody.recovery import DurableState
+from tests.support.custody_order import (
+    check_custody_order,
+    count_returned_bundles,
+    describe_loop_scenario,
+)
+from tests.support.local_nodes import start_local_nodes
+from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.stepped_run import SlowStore, SteppedRun
+
+COMMIT_PERIOD_TICK_COUNT = 100
+read_applying_tentative = partial(DurableState, applies_tentative=True)
+
+
+@pytest.mark.parametrize(
+    ("seed", "payload_mode", "crashes"),
+    [
+        (0, "real", []),
+        (1, "real", [("a", 1460, 0), ("b", 3270, 30), ("a", 3500, 10)]),
+        (2, "virtual", [("b", 1310, 200), ("c", 2810, 5)]),
+    ],
+)
+def test_stores_have_every_bundle_after_each_sync(monkeypatch, seed, payload_mode, crashes):
+    run_config = make_run_config(**describe_loop_scenario(8, crashes), payload_mode=payload_mode)
+    draw_latency = partial(Random(seed).choice, [1, 10, 250])
+    early_count = 0
+
+    def check_stores():
+        nonlocal early_count
+        images = [store.copy_image() for store in run.stores]
+        check_custody_order(images)
+        try:
+            check_custody_order(images, read_applying_tentative)
+        except AssertionError:
+            early_count += 1
+
+    with start_local_nodes(run_config, lambda _: SlowStore(draw_latency, 1000)) as host:
+        run = SteppedRun(host, monkeypatch)
+        for store in run.stores:
+            store.after_sync = check_stores
+        run.run_to_end()
+    images = [store.copy_image() for store in run.stores]
+    assert early_count, "no release was written before the next hop's sync"
+    assert sum(map(count_returned_bundles, images))
+    assert all(store.snapshot_count for store in run.stores)
+    for image in images:  # a closed store has no tentative release
+        held = {bundle for bundle, _ in image.list_bundles(schema.HELD)}
+        assert image.list_held_bundles(DurableState) == held
+
+
+def test_node_commits_once_per_period_and_waits_for_no_sync(monkeypatch):
+    """With opposing flows, commits that wait for a next hop need one sync per custody signal."""
+    flows = [make_flow(*pair, count=100, interval=60, priority=EXPEDITED) for pair in ("ac", "ca")]
+    contacts = both_ways("a", "b", 0, 7000) + both_ways("b", "c", 0, 7000)
+    run_config = make_run_config(contacts, flows, payload_mode="virtual")
+    latency, event_tick_counts = 40, []
+    with start_local_nodes(run_config, lambda _: SlowStore(lambda: latency, 1 << 20)) as host:
+        run = SteppedRun(host, monkeypatch)
+        run.after_tick = lambda: event_tick_counts.append(
+            min(sync.inbox.get_next_time() for sync in host.syncs.values()) < run_config.plan.end
+        )
+        run.run_to_end()
+    event_tick_count = sum(event_tick_counts)
+    assert run.blocked_counts == [0, 0, 0]
+    assert run.tick_count - event_tick_count <= latency
+    # The others are at the start, at the end, for the last confirmation, and to close the store.
+    max_commit_count = event_tick_count // COMMIT_PERIOD_TICK_COUNT + 4
+    assert max(store.commit_count for store in run.stores) <= max_commit_count
+
+
+def make_pair_config(crashes):
+    contacts, flows = both_ways("a", "b", 0, 4000), [make_flow("a", "b", count=10, interval=200)]
+    return make_run_config(contacts, flows, crashes=crashes, payload_mode="virtual")
+
+
+def restart_source(host):
+    """Return a new process of node a, with the frame log of an earlier one."""
+    run_config = host.contexts[0].run_config
+    source, destination = host.syncs[0], host.syncs[1]
+    log = source.inbox.log
+    while True:
+        sync = min(source, destination, key=lambda sync: sync.inbox.get_next_time())
+        if (time := sync.inbox.get_next_time()) > 2900 * SECOND:
+            break
+        sync.node.run_event(time)
+        sync.collect_frames()
+        for message in sync.take_messages():
+            descriptor = memoryview(sync.number_message(message).descriptor)
+            inbox, header = host.syncs[message.receiver].inbox, MessageHeader(descriptor)
+            inbox.accept_message(header, descriptor)
+            inbox.log.append_descriptor(header.descriptor, header.latest_time)
+    log.write_chunk(run_config.plan.end)
+
+    restarted = host.start_node(0)
+    restarted.inbox.log = log
+    return restarted
+
+
+CRASHES = [("a", 3000, 10), ("a", 3500, 10)]
+
+
+@pytest.mark.parametrize("crash_count", range(3))
+@pytest.mark.parametrize("unsynced_time", [0, NEVER])
+def test_replay_confirms_only_what_the_next_hop_has_synced(monkeypatch, crash_count, unsynced_time):
+    monkeypatch.setattr("lighttime.emulator.committer.MAX_BUFFERED_ROWS", 10)
+    run_config = make_pair_config(CRASHES[:crash_count])
+    with start_local_nodes(run_config, lambda _: SlowStore(lambda: 1, 100)) as host:
+        restarted = restart_source(host)
+        host.table.unsynced_times[1] = unsynced_time
+        replay_frame_log(host.contexts[0], restarted, None)
+        committer = restarted.node.committer
+        committer.add_commit_point(restarted.node.agent)
+        committer.write_commit(restarted.node.now, True)
+        image = committer.store.copy_image()
+    reverted = {(0, 9)} if crash_count else set()  # no commit point follows the last release
+    assert image.list_held_bundles(read_applying_tentative) == reverted
+    expected = reverted if unsynced_time else {(0, sequence) for sequence in range(10)}
+    assert image.list_held_bundles(DurableState) == expected
+
+
+def test_replay_detects_a_store_that_was_deleted_before_a_scripted_crash():
+    with start_local_nodes(make_pair_config(CRASHES)) as host:
+        restarted = restart_source(host)
+        shutil.rmtree(host.contexts[0].store_directory)
+        with pytest.raises(OutdatedStoreError, match="the store ends at plan time 0"):
+            replay_frame_log(host.contexts[0], restarted, None)
