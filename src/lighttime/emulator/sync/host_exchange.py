@@ -298,12 +298,8 @@ class HostExchange(MeshHandler):
         )
         # Closed nodes acknowledge no frame, so the times of repeated ones would bound them forever.
         is_final = table.header[IS_CLOSING] and self._are_logs_complete()
-        message = self._rounds.start_round(
-            int(table.unsynced_times[nodes].min()),
-            replay_time,
-            is_behind,
-            self._numbered_end_time if is_final else 0,
-        )
+        blank = Round(0, int(table.unsynced_times[nodes].min()), replay_time, is_behind=is_behind)
+        message = self._rounds.start_round(blank, self._numbered_end_time if is_final else 0)
         if message is None:
             return b""
         if message.event_times and self._context.run_config.speed is not None:

@@ -113,12 +113,13 @@ class Rounds:
         nodes, bounds = self.remote_nodes, self._schedule.reported_bounds
         bounds[nodes] = np.maximum(bounds[nodes], self._graph.bounds[nodes])
 
-    def start_round(
-        self, unsynced_time: int, replay_time: int, is_behind: bool, min_event_time: int
-    ) -> Round | None:
-        """Return the next message, which must follow all posted frames, or None if none is due."""
+    def start_round(self, message: Round, min_event_time: int) -> Round | None:
+        """Return the blank `message` with its number and times, or None if no round is due.
+
+        It must follow all posted frames.
+        """
         schedule = self._schedule
-        message = Round(self._get_next_number(), unsynced_time, replay_time, is_behind=is_behind)
+        message.number = self._get_next_number()
         receivers = self.remote_nodes[schedule.posted_times[self.remote_nodes] < NEVER]
         if not self.is_next_round_blank():
             frame_times = np.minimum(schedule.posted_times, schedule.granted_times)
@@ -132,7 +133,7 @@ class Rounds:
         schedule.posted_times[receivers] = NEVER
         self.sent = message
         self._is_applied = False
-        if is_behind:
+        if message.is_behind:
             self._last_behind_number = max(self._last_behind_number, message.number)
         return message
 
