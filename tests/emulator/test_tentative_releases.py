@@ -81,6 +81,21 @@ def test_node_commits_once_per_period_and_waits_for_no_sync(monkeypatch):
     assert max(store.commit_count for store in run.stores) <= max_commit_count
 
 
+def test_node_waits_while_it_retains_too_many_released_bytes(monkeypatch):
+    size, max_retained_size = 20_000, 200_000
+    monkeypatch.setattr("lighttime.emulator.unpaced_loop.MAX_RETAINED_SIZE", max_retained_size)
+    flows = [make_flow(*pair, count=100, size=size, interval=1000) for pair in ("ac", "ca")]
+    contacts = both_ways("a", "b", 0, 101_000) + both_ways("b", "c", 0, 101_000)
+    run_config = make_run_config(contacts, flows)
+    with start_local_nodes(run_config, lambda _: SlowStore(lambda: 100, 1 << 20)) as host:
+        run = SteppedRun(host, monkeypatch)
+        run.run_to_end()
+    assert any(run.blocked_counts)
+    # Each node stores 4 MB in all. The rest is for live copies and for the allocator's growth.
+    assert max(store.get_payload_size() for store in run.stores) < 5 * max_retained_size
+    assert sum(len(store.copy_image().list_bundles(schema.DELIVER)) for store in run.stores) == 200
+
+
 def make_pair_config(crashes):
     contacts, flows = both_ways("a", "b", 0, 4000), [make_flow("a", "b", count=10, interval=200)]
     return make_run_config(contacts, flows, crashes=crashes, payload_mode="virtual")

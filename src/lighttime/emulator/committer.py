@@ -42,6 +42,9 @@ class Committer:
         self.has_record_gap = False  # since a restore, no snapshot has superseded the store's
         self._retired_extents: list[tuple[int, int]] = []
         self._retired_size = 0
+        # The bytes of all extents that commit points have retired, and of those freed since.
+        self.total_retired_size = 0
+        self.total_freed_size = 0
         self.needs_sync = False  # outputs must wait for the next store commit
         self.needs_signal_sync = False  # custody signals must wait for the next store commit
         self.max_lag = 0  # paced runs: the largest lag of any incarnation
@@ -114,6 +117,7 @@ class Committer:
         while self._released_extents and self._released_extents[0][0] <= time:
             for position, size in self._released_extents.popleft()[1]:
                 self.store.free_extent(position, size)
+                self.total_freed_size += size
 
     def suspend_records(self) -> None:
         """Store no records before a snapshot: a restored node's store has later ones."""
@@ -135,7 +139,9 @@ class Committer:
         self._row_count = self._ledger.row_count
         while self._index.retired_extents:
             self._retired_extents.append(self._index.retired_extents.pop())
-            self._retired_size += self._retired_extents[-1][1]
+            size = self._retired_extents[-1][1]
+            self._retired_size += size
+            self.total_retired_size += size
 
     def is_write_due(self) -> bool:
         row_count = self._row_count if self._journal.uncommitted_count else self._ledger.row_count

@@ -34,11 +34,14 @@ class DeferredCommits:
         self._step_time = 0
         self._unsynced_times = context.table.unsynced_times
         self._unwritten_time = 0  # of the earliest event that no store commit has
-        self._unsynced: deque[tuple[int, int]] = deque()  # (ticket, time of its earliest event)
+        # Each commit's ticket, the time of its earliest event, and `Committer.total_freed_size`.
+        self._unsynced: deque[tuple[int, int, int]] = deque()
+        self._reusable_size = 0  # that size, as of the last synced commit
 
     def attach_node(self) -> None:
         """Take over the commits of the synchronizer's node, whose store is newly opened."""
         self._unsynced.clear()
+        self._reusable_size = self._sync.node.committer.total_freed_size
         self.release_synced_commits()
 
     def begin_step(self, time: int) -> None:
@@ -65,7 +68,8 @@ class DeferredCommits:
         committer.confirm_releases(min(self._get_confirmed_time(), node.now))
         if self._unwritten_time < NEVER or committer.can_free_space() or (wait and self._unsynced):
             wait = wait or len(self._unsynced) >= _MAX_UNSYNCED_COUNT
-            self._unsynced.append((committer.write_commit(node.now, wait), self._unwritten_time))
+            ticket = committer.write_commit(node.now, wait)
+            self._unsynced.append((ticket, self._unwritten_time, committer.total_freed_size))
             self._unwritten_time = NEVER
         self.release_synced_commits()
 
@@ -79,6 +83,7 @@ class DeferredCommits:
         if time >= 0:
             node.committer.confirm_releases(time)
             node.committer.write_commit(node.now, True)
+            self._reusable_size = node.committer.total_freed_size
         return True
 
     def release_synced_commits(self) -> None:
@@ -87,12 +92,16 @@ class DeferredCommits:
         if self._unsynced:
             durable_ticket = committer.store.get_durable_ticket()
             while self._unsynced and self._unsynced[0][0] <= durable_ticket:
-                self._unsynced.popleft()
+                self._reusable_size = self._unsynced.popleft()[2]
         self._publish_unsynced_time()
         committer.store.trim_free_extents()  # an idle node makes no commit
         if committer.protected_size:
             own_time = min(self._sync.clock.safe_time, self.get_unsynced_time())
             committer.release_protected_payloads(min(self._get_confirmed_time(), own_time))
+
+    def get_retained_size(self) -> int:
+        """Return the bytes of the released extents that the store cannot reuse yet."""
+        return self._sync.node.committer.total_retired_size - self._reusable_size
 
     def request_neighbor_syncs(self) -> None:
         for neighbor in self._neighbors.tolist():
@@ -114,7 +123,7 @@ class DeferredCommits:
 
     def get_unsynced_time(self) -> int:
         # A commit that only confirms releases has no event.
-        return min([self._unwritten_time, *[time for _, time in self._unsynced]])
+        return min([self._unwritten_time, *[commit[1] for commit in self._unsynced]])
 
     def _publish_unsynced_time(self) -> None:
         self._unsynced_times[self._sync.node.index] = self.get_unsynced_time()

@@ -25,6 +25,8 @@ _MIN_COMMIT_PERIOD: Final = 100 * MILLISECOND
 _COMMIT_PERIOD_PER_NODE: Final = 4 * MILLISECOND
 _STATUS_PERIOD_DIVISOR: Final = 4
 _SYNC_POLL_PERIOD: Final = 2 * MILLISECOND
+# A node runs no event while it retains more released bytes than this per `_MIN_COMMIT_PERIOD`.
+MAX_RETAINED_SIZE: Final = 256_000_000
 
 
 class UnpacedLoop:
@@ -52,6 +54,8 @@ class UnpacedLoop:
         node_count = len(context.routes) - context.routes.count(context.table.coordinator)
         self._commit_period = max(_MIN_COMMIT_PERIOD, node_count * _COMMIT_PERIOD_PER_NODE)
         self._status_period = max(_MIN_COMMIT_PERIOD, self._commit_period // _STATUS_PERIOD_DIVISOR)
+        self._max_retained_size = MAX_RETAINED_SIZE * self._commit_period // _MIN_COMMIT_PERIOD
+        self._is_waiting_for_space = False
         self._commit_deadline = 0
         self._status_deadline = 0
         self._wake_deadline = 0  # later, so that a grant usually comes first
@@ -79,6 +83,11 @@ class UnpacedLoop:
                 self._write_log()
             if sync.node.committer.is_write_due():
                 self._commits.write_commit(False)
+            if self._exceeds_retained_limit() and not self._is_waiting_for_space:
+                self._is_waiting_for_space = True
+                self._commits.request_neighbor_syncs()
+                now = monotonic_ns()
+                self._status_deadline = self._commit_deadline = 0
             if clock.take_flag(SYNC_REQUEST):
                 self._requested_time = sync.node.now + 1
                 self._status_deadline = self._commit_deadline = 0
@@ -144,7 +153,10 @@ class UnpacedLoop:
         )
 
     def _is_blocked(self) -> bool:
-        return self._is_halted or self._sync.is_blocked()
+        return self._is_halted or self._is_waiting_for_space or self._sync.is_blocked()
+
+    def _exceeds_retained_limit(self) -> bool:
+        return self._commits.get_retained_size() > self._max_retained_size
 
     def _begin_generation(self) -> None:
         clock = self._sync.clock
@@ -177,11 +189,14 @@ class UnpacedLoop:
             self._sync.outbox.drop_logged_messages()
             self._sync.outbox.close_idle_connections()
             commits.write_commit(False)
+        elif self._is_waiting_for_space:
+            commits.write_commit(False)
         if is_checkpoint_due:
             self._checkpoints.write_checkpoint(self._sync)
         commits.release_synced_commits()
-        is_urgent = node.has_crashed or commits.get_unsynced_time() < self._requested_time
-        period = _SYNC_POLL_PERIOD if is_urgent else self._status_period
+        is_urgent = self._is_waiting_for_space or commits.get_unsynced_time() < self._requested_time
+        self._is_waiting_for_space = self._is_waiting_for_space and self._exceeds_retained_limit()
+        period = _SYNC_POLL_PERIOD if is_urgent or node.has_crashed else self._status_period
         self._status_deadline = now + period - now % period
         self._wake_deadline = self._status_deadline + period // 2
         self._status.write_status(self._end_time + (self._pacing_time < NEVER))
