@@ -35,4 +35,5 @@
   Halcyon. Two small plans, uncompiled and on a loaded machine, took 18 to 22 s and 10 to 14 s,
   against 22 to 51 s and 12 to 13 s before. A stop of an unpaced run now waits for the hosts of its
   next hops. A scripted crash in a replay decodes the stored records twice if commits are queued.
-- **Test:** `tests/emulator/test_deferred_releases.py`.
+- **Superseded:** The queue chained the nodes' syncs, and [tentative releases](../tentative-releases.md) replaced it.
+- **Test:** `tests/emulator/test_tentative_releases.py`.
