@@ -24,8 +24,10 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [congested-plans](congested-plans.md) | Congested plans at 1,000 nodes |
 | [custody-bound](custody-bound.md) | The custody bound, and a limit that is no margin |
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |
+| [deadlines](deadlines.md) | Acting on deadlines |
 | [dispatch](dispatch.md) | Dispatch of nodes to cores |
 | [epoch-record](epoch-record.md) | One epoch record, agreed by a majority |
+| [event-cost](event-cost.md) | The cost of an event |
 | [exact-recovery](exact-recovery.md) | Exact recovery |
 | [fault-simulation](fault-simulation.md) | Fault simulation |
 | [feasible-witness](feasible-witness.md) | A witness for wide feasible plans |
@@ -50,6 +52,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [minimal-remedies](minimal-remedies.md) | Minimal remedies |
 | [mirroring](mirroring.md) | Mirroring |
 | [node-memory](node-memory.md) | Memory and cold wake-ups of 1,000 processes |
+| [one-planner](one-planner.md) | One planning rule |
 | [page-scope](page-scope.md) | A page shows what happened |
 | [path-schedules](path-schedules.md) | Path bound and schedules |
 | [payload-integrity](payload-integrity.md) | Payload integrity, and troubles of the host |
@@ -81,6 +84,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [store-payloads](store-payloads.md) | Payload I/O |
 | [supervision](supervision.md) | Supervising node processes |
 | [synchronization](synchronization.md) | Time synchronization |
+| [tentative-releases](tentative-releases.md) | Tentative releases |
 | [test-stability](test-stability.md) | Intermittent test failures |
 | [time-reference](time-reference.md) | Where a plan's times hold |
 | [tls](tls.md) | TLS between hosts |
