@@ -19,6 +19,9 @@ have synced, and a reader skips later releases. No sync waits for another node's
 | A replay | It starts from the confirmed time of its store, and follows the neighbors' syncs. It never waits. The queue had to give up the order when it was full. |
 | A close, or the end of a fast-forward | All releases are confirmed first, so a paced node never recovers a tentative one. |
 
+The [exception](../docs/promises.md#custody) for a node that is being recomputed remains. The first snapshot after a checkpoint's restore
+is not deferred, and a store that a restart replaces counts as confirmed up to its time.
+
 Rejected on paper:
 
 - **Unconfirmed copies as records in the snapshot.** Every release would have to keep its hold and its locations in memory,
