@@ -1,14 +1,19 @@
 """The in-process driver: all nodes on one event queue, with stores in memory."""
 
-import gc
+from typing import Final
 
 from lighttime.emulator.frame import carries_signal
 from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger.schema import FAILED_PROCESS
-from lighttime.plan.garbage_collection import GC_THRESHOLDS
+from lighttime.plan.constants import UNLIMITED
+from lighttime.plan.garbage_collection import use_replay_thresholds
+from lighttime.plan.huge_pages import HeapCollapser
 from lighttime.protocol.timers import Scheduler, Timer
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
+
+_MIN_HUGE_HEAP_NODE_COUNT: Final = 200  # the state of fewer nodes gains nothing from huge pages
+_HEAP_CHECK_INTERVAL: Final = 10_000  # events
 
 
 def _needs_sync(node: EmulatedNode) -> bool:
@@ -33,6 +38,8 @@ class Simulation:
         self.nodes = [
             EmulatedNode(run_config, index, store) for index, store in enumerate(self.stores)
         ]
+        self._heap = HeapCollapser()
+        self._heap_check_count = 0 if len(self.nodes) >= _MIN_HUGE_HEAP_NODE_COUNT else UNLIMITED
         self._queue = Scheduler(0)
         self._wakeups = [Timer() for _ in self.nodes]  # their `order` is the node index
         for node in self.nodes:
@@ -45,13 +52,8 @@ class Simulation:
 
     def run_until(self, end: int) -> None:
         """Process all events up to and including plan time `end`."""
-        thresholds = gc.get_threshold()
-        # Each node may allocate as much between collections as in a process of its own.
-        gc.set_threshold(GC_THRESHOLDS[0] * len(self.nodes), *GC_THRESHOLDS[1:])
-        try:
+        with use_replay_thresholds(len(self.nodes)):
             self._run_events(end)
-        finally:
-            gc.set_threshold(*thresholds)
 
     def _run_events(self, end: int) -> None:
         queue = self._queue
@@ -71,6 +73,9 @@ class Simulation:
                     node = self.nodes[index] = node.create_successor(self.stores[index])
                 time = node.get_next_time()
             self.schedule_node(index, time)
+            if self.event_count >= self._heap_check_count:
+                self._heap_check_count += _HEAP_CHECK_INTERVAL
+                self._heap.collapse_if_grown()
         self.now = end
 
     def restart_node(self, index: int) -> None:
@@ -106,6 +111,7 @@ class Simulation:
 
 def run_in_process(run_config: RunConfig) -> list[bytes]:
     """Replay the whole plan and return each node's ledger rows."""
-    simulation = Simulation(run_config)
-    simulation.run_until(run_config.plan.end)
-    return simulation.close()
+    with use_replay_thresholds(len(run_config.plan.nodes)):
+        simulation = Simulation(run_config)
+        simulation.run_until(run_config.plan.end)
+        return simulation.close()

@@ -41,21 +41,21 @@ _Paths = dict[Submission, list[Transfer]]
 
 def build_reservation_table(
     plan: Plan, settings: Settings, tables: dict[str, IntArray], search: RouteSearch
-) -> dict[str, IntArray]:
-    """Return "reservations" if the cheapest routes conflict and other paths fit the submissions.
+) -> dict[str, IntArray] | None:
+    """Return no table if the cheapest routes fit, "reservations" if other paths do, or else None.
 
     Its fields are node, stream, sequence number, earlier hops, next hop, release time, due time,
     end of the contact, and arrival at the destination.
     """
     if search.windows.shape[1] > _MAX_WINDOW_COUNT or plan.policies:
-        return {}
+        return None
     count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
     if (
         not 0 < count <= _MAX_SUBMISSION_COUNT
         or count * len(plan.link_source) > _MAX_ROUND_SIZE
-        or any((flow.submissions and not flow.is_backlog) or flow.green_size for flow in plan.flows)
+        or any(flow.green_size for flow in plan.flows)
     ):
-        return {}
+        return None
     plan = replace(plan, flows=limit_fragment_sizes(plan, settings, tables))
     planner = _Planner(plan, settings, search, tables["hop_costs"].tolist())
     submissions = list(planner.cheapest_routes)
@@ -69,12 +69,14 @@ def build_reservation_table(
                 item.priority != EXPEDITED and failure_counts[item] < _PRECEDENCE_FAILURE_COUNT,
                 -failure_counts[item],
                 -item.priority,
-                item.deadline,
+                planner.due_times[item],
             )
         )
         resources = Resources(plan, settings, search.windows)
         paths = planner.reserve_paths(resources, submissions, round_index > 0)
         failures = [submission for submission in submissions if submission not in paths]
+        if not round_index and not failures:
+            return {}
         if round_index:
             failure_counts.update(failures)
             if len(failures) < min_failure_count:
@@ -84,7 +86,7 @@ def build_reservation_table(
         if is_final or (round_index and len(failures) > _MAX_FAILURE_COUNT):
             break
     if not best or not best[1]:
-        return {}
+        return None
     _reserve_spanning_paths(*best, submissions)
     return {"reservations": _tabulate_paths(*best)}
 
@@ -128,14 +130,20 @@ class _Planner:
     ) -> None:
         # The next hop by node, for each submission that has a timely route.
         self.cheapest_routes: dict[Submission, dict[int, int]] = {}
+        self.due_times: dict[Submission, int] = {}
         for item in _list_submissions(plan, settings):
             hop_cost = hop_costs[item.priority == EXPEDITED]
-            _, windows = search.find_route(
+            arrival, windows = search.find_route(
                 item.source, item.destination, item.time, hop_cost=hop_cost, deadline=item.deadline
             )
             if windows:
                 nodes = [item.source, *map(search.get_receiver, windows)]
                 self.cheapest_routes[item] = dict(pairwise(nodes))
+                flow = plan.flows[item.stream]
+                latency = flow.get_deadlines(np.array([item.sequence])).item(0)
+                due_time = min(flow.get_time(item.sequence) + latency, item.deadline)
+                # A deadline that even the cheapest route misses gives no precedence.
+                self.due_times[item] = due_time if arrival <= due_time else item.deadline
 
     def reserve_paths(
         self, resources: Resources, submissions: list[Submission], may_detour: bool
