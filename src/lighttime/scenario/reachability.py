@@ -10,7 +10,8 @@ from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan, Policy
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
-from lighttime.solvers.arrivals import FlowArrivals
+from lighttime.solvers.arrivals import FlowArrivals, LinkMasks
+from lighttime.solvers.route_index import RouteIndex
 
 _MAX_SEARCH_WORK: Final = 50_000_000  # link visits, shared by all flows
 _NODE_WORK: Final = 8  # the link visits that take as long as a visit to a node
@@ -51,24 +52,40 @@ class _SourceChecker:
     """Checks flows with one source and equal policies, which share their route searches."""
 
     def __init__(
-        self, plan: Plan, flows: list[Flow], arrivals: FlowArrivals, sample_count: int
+        self,
+        plan: Plan,
+        flows: list[Flow],
+        routes: RouteIndex,
+        report_routes: RouteIndex,
+        sample_count: int,
     ) -> None:
         self._plan = plan
         self._volumes: dict[tuple[int, bool], _CumulativeVolume] = {}  # by node and `is_source`
-        self._finder = arrivals.get_finder(flows[0])
-        self._report_finder = arrivals.unrestricted
+        self._routes, self._report_routes = routes, report_routes
         samples = [
             flow.get_times(_spread_indexes(flow.count_submissions(plan.end), _MAX_SAMPLES_PER_FLOW))
             for flow in flows
         ]
         times = np.unique(np.concatenate(samples))
         self._times = times[_spread_indexes(len(times), sample_count)]
-        nodes = list({flow.destination.node for flow in flows})
-        rows = [
-            self._finder.list_arrivals(flows[0].source.node, max(0, time))[nodes]
-            for time in self._times
-        ]
-        self._arrivals = dict(zip(nodes, np.reshape(rows, (-1, len(nodes))).T, strict=True))
+        self._destinations = np.unique([flow.destination.node for flow in flows])
+        self._arrivals: dict[int, IntArray] = {}  # at `_destinations`, by index of `_times`
+
+    def _bound_arrivals(self, flow: Flow, samples: IntArray, deadlines: IntArray) -> IntArray:
+        """Return upper bounds on the arrivals from `_times[samples]`, exact past `deadlines`."""
+        source, destination, times = flow.source.node, flow.destination.node, self._times.clip(0)
+        arrivals = self._routes.bound_arrivals(np.array([source]), destination, times)
+        missed = np.flatnonzero(arrivals[samples] > deadlines)
+        column = self._destinations.searchsorted(destination)
+        for sample in np.unique(samples[missed]).tolist():
+            if sample not in self._arrivals:
+                row = self._routes.finder.list_arrivals(source, times[sample])
+                self._arrivals[sample] = row[self._destinations]
+            arrivals[sample] = self._arrivals[sample][column]
+        if len(routed := missed[arrivals[samples[missed]] <= deadlines[missed]]):
+            index = routed[len(routed) // 2]
+            self._routes.record_route(source, destination, times[samples[index]], deadlines[index])
+        return arrivals[samples]
 
     def _check_latency(self, flow: Flow, routed_count: int) -> list[str]:
         """Test the first submission after each sampled time; it cannot arrive any earlier.
@@ -82,11 +99,10 @@ class _SourceChecker:
         numbers = numbers[~flow.is_report(numbers)]
         times = flow.get_times(numbers)
         samples = self._times.searchsorted(times, "right") - 1
-        latencies = self._arrivals[flow.destination.node][samples] - times
-        for key, limits in (
-            ("lifetime", flow.get_lifetimes(numbers) - 1),
-            ("deadline", flow.get_deadlines(numbers)),
-        ):
+        lifetimes, deadlines = flow.get_lifetimes(numbers) - 1, flow.get_deadlines(numbers)
+        last_arrivals = times + np.minimum(lifetimes, deadlines)
+        latencies = self._bound_arrivals(flow, samples, last_arrivals) - times
+        for key, limits in (("lifetime", lifetimes), ("deadline", deadlines)):
             if len(late := np.flatnonzero(latencies > limits)):
                 slowest = late[latencies[late].argmax()]
                 return [
@@ -127,8 +143,9 @@ class _SourceChecker:
         plan, source = self._plan, flow.source.node
         links = plan.get_outbound_links(source)
         peers = plan.link_destination[links.start : links.stop]
-        departures = self._report_finder.list_last_departures(source)[peers]
-        if source == flow.destination.node or (departures >= flow.start).any():
+        if source == flow.destination.node or self._report_routes.has_route(
+            peers, source, flow.start
+        ):
             return []
         node = plan.nodes[source]
         warning = (
@@ -157,8 +174,8 @@ class _SourceChecker:
         ]
 
     def _describe_restrictions(self) -> str:
-        text = "" if self._finder is self._report_finder else " under its policies"
-        has_non_transit = not all(node.transit for node in self._plan.nodes)
+        text = "" if self._routes is self._report_routes else " under its policies"
+        has_non_transit = not self._routes.finder.is_transit.all()
         return text + (" through nodes that allow `transit`" if has_non_transit else "")
 
     def check_flow(self, flow: Flow) -> list[str]:
@@ -168,8 +185,10 @@ class _SourceChecker:
         if not count:  # the loader warns of those that neither `--duration` nor `start` empties
             return []
         warnings = self._check_size(flow)
-        last_departure = self._finder.list_last_departures(destination).item(source)
-        routed_count = flow.count_submissions(min(plan.end, last_departure + 1))
+        routed_count = count
+        if not self._routes.has_route(np.array([source]), destination, flow.get_time(count - 1)):
+            last_departure = self._routes.finder.list_last_departures(destination).item(source)
+            routed_count = flow.count_submissions(min(plan.end, last_departure + 1))
         unreachable = (
             f"destination {nodes[destination].name} is unreachable from {nodes[source].name}"
         )
@@ -184,9 +203,8 @@ class _SourceChecker:
                     f"submissions, from {remaining_time} before the plan ends"
                 )
         # A bundle can expire at either end of its route.
-        report_departures = self._report_finder.list_last_departures(flow.report_to.node)
         for node in (source, destination) if routed_count else (source,):
-            if report_departures[node] < flow.start:
+            if not self._report_routes.has_route(np.array([node]), flow.report_to.node, flow.start):
                 warnings.append(
                     f"report-to node {nodes[flow.report_to.node].name} is unreachable from "
                     f"{nodes[node].name}, so expiry reports from there stay pending"
@@ -197,25 +215,28 @@ class _SourceChecker:
 def find_flow_warnings(plan: Plan, settings: Settings) -> dict[str, list[str]]:
     """Return the warnings about each flow, by name. `plan` is resolved with `settings`."""
     arrivals = FlowArrivals(plan, settings)
-    groups: dict[object, list[Flow]] = {}
+    groups: dict[tuple[int, LinkMasks], list[Flow]] = {}
     for flow in plan.flows:
         groups.setdefault((flow.source.node, arrivals.get_link_masks(flow)), []).append(flow)
     search_count = _MAX_SEARCH_WORK // max(
         2000, len(plan.link_source) + _NODE_WORK * len(plan.nodes)
     )
 
-    def create_checker(flows: list[Flow]) -> _SourceChecker:
-        sample_count = 1 + search_count * len(flows) // len(plan.flows)
-        return _SourceChecker(plan, flows, arrivals, min(_MAX_SAMPLES_PER_SOURCE, sample_count))
+    report_routes = RouteIndex(plan, arrivals.unrestricted)
+    indexes: dict[LinkMasks, RouteIndex] = {frozenset(): report_routes}
+    for (_, masks), flows in groups.items():
+        if masks not in indexes:
+            indexes[masks] = RouteIndex(plan, arrivals.get_finder(flows[0]))
+
+    def check_group(flows: list[Flow]) -> dict[str, list[str]]:
+        sample_count = min(
+            _MAX_SAMPLES_PER_SOURCE, 1 + search_count * len(flows) // len(plan.flows)
+        )
+        routes = indexes[arrivals.get_link_masks(flows[0])]
+        checker = _SourceChecker(plan, flows, routes, report_routes, sample_count)
+        return {flow.name: checker.check_flow(flow) for flow in flows}
 
     # The searches release the GIL; threads pay off only if each search is long.
     with ThreadPoolExecutor(_THREAD_COUNT if len(plan.nodes) > 100 else 1) as executor:
-        checkers = list(executor.map(create_checker, groups.values()))
-        nodes = {end.node for flow in plan.flows for end in (flow.source, flow.destination)}
-        if len(nodes) <= arrivals.unrestricted.cache_size:
-            list(executor.map(arrivals.unrestricted.list_last_departures, nodes))
-    return {
-        flow.name: checker.check_flow(flow)
-        for checker, flows in zip(checkers, groups.values(), strict=True)
-        for flow in flows
-    }
+        results = executor.map(check_group, groups.values())
+        return {name: warnings for result in results for name, warnings in result.items()}

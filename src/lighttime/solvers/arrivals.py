@@ -31,7 +31,7 @@ class ArrivalFinder:
     def __init__(self, plan: Plan, settings: Settings, link_masks: LinkMasks = frozenset()) -> None:
         self._plan = plan
         self._processing_delay = settings.processing_delay
-        self._is_transit = np.array([node.transit for node in plan.nodes], dtype=np.int64)
+        self.is_transit = np.array([node.transit for node in plan.nodes], dtype=np.int64)
         contacts = plan.contacts
         self._contacts = [*map(view_read_only, (contacts.start, contacts.end, contacts.delay))]
         masks = np.full(len(plan.nodes), ALL_LINK_TYPES)
@@ -42,26 +42,25 @@ class ArrivalFinder:
             self._index_links(links, plan.link_source, plan.link_destination),
             self._index_links(links, plan.link_destination, plan.link_source),
         )
-        self.cache_size = min(4096, _MAX_CACHED_VALUES // len(masks))  # in searches
-        self._search = lru_cache(self.cache_size)(self._search_times)
+        self._search = lru_cache(min(4096, _MAX_CACHED_VALUES // len(masks)))(self._search_times)
 
     def _index_links(
         self, links: IntArray, owners: IntArray, peers: IntArray
     ) -> tuple[IntArray, IntArray]:
         links = links[owners[links].astype(np.uint16).argsort(kind="stable")]
         rows = self._plan.contacts.offsets
-        offsets = owners[links].searchsorted(np.arange(len(self._is_transit) + 1))
+        offsets = owners[links].searchsorted(np.arange(len(self.is_transit) + 1))
         return np.stack((rows[links], rows[links + 1], peers[links]), axis=1), offsets
 
     def _search_times(self, is_backward: bool, root: int, root_key: int) -> IntArray:
-        keys = np.full(len(self._is_transit), NEVER)
+        keys = np.full(len(self.is_transit), NEVER)
         start, end, delay = self._contacts
         search_times(
             start,
             end,
             delay,
             *self._adjacencies[is_backward],
-            self._is_transit,
+            self.is_transit,
             self._processing_delay,
             is_backward,
             root,
@@ -80,7 +79,7 @@ class ArrivalFinder:
 
     def list_last_departures(self, destination: int, deadline: int = NEVER) -> IntArray:
         """Return each node's last time with a route to `destination`; negative if it has none."""
-        return self._search(True, int(destination), -min(deadline, self._plan.end))
+        return self._search(True, int(destination), -int(min(deadline, self._plan.end)))
 
 
 class FlowArrivals:
