@@ -6,6 +6,7 @@ from typing import Final
 
 import numpy as np
 
+from lighttime.plan.arrays import sort_unique
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan, Policy
 from lighttime.plan.settings import Settings
@@ -66,9 +67,9 @@ class _SourceChecker:
             flow.get_times(_spread_indexes(flow.count_submissions(plan.end), _MAX_SAMPLES_PER_FLOW))
             for flow in flows
         ]
-        times = np.unique(np.concatenate(samples))
+        times = sort_unique(np.concatenate(samples))
         self._times = times[_spread_indexes(len(times), sample_count)]
-        self._destinations = np.unique([flow.destination.node for flow in flows])
+        self._destinations = np.array(sorted({flow.destination.node for flow in flows}))
         self._arrivals: dict[int, IntArray] = {}  # at `_destinations`, by index of `_times`
 
     def _bound_arrivals(self, flow: Flow, samples: IntArray, deadlines: IntArray) -> IntArray:
@@ -77,7 +78,7 @@ class _SourceChecker:
         arrivals = self._routes.bound_arrivals(np.array([source]), destination, times)
         missed = np.flatnonzero(arrivals[samples] > deadlines)
         column = self._destinations.searchsorted(destination)
-        for sample in np.unique(samples[missed]).tolist():
+        for sample in set(samples[missed].tolist()):
             if sample not in self._arrivals:
                 row = self._routes.finder.list_arrivals(source, times[sample])
                 self._arrivals[sample] = row[self._destinations]
@@ -92,7 +93,7 @@ class _SourceChecker:
 
         If the rows of a list have deadlines of their own, it tests all of them.
         """
-        numbers = np.unique(flow.count_before(self._times))
+        numbers = sort_unique(flow.count_before(self._times))
         if flow.submissions and flow.submissions.deadlines is not None:
             numbers = np.arange(numbers.min(), routed_count)
         numbers = numbers[numbers < routed_count]

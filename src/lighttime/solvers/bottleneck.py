@@ -72,8 +72,7 @@ def _count_scaled_rows(plan: Plan) -> int:
 def _adapt_to_scaled_traffic(
     plan: Plan,
     bound: CapacityBound,
-    settings: Settings,
-    compute_bound: Callable[[Plan, Settings], CapacityBound],
+    compute_bound: Callable[[Plan, Callable[[CapacityBound], bool]], CapacityBound],
 ) -> CapacityBound:
     """Return `bound` with a `max_load` that holds for `scale_traffic`.
 
@@ -84,15 +83,22 @@ def _adapt_to_scaled_traffic(
     if not 0 < bound.max_load < MAX_LOAD:
         return bound
 
-    def bound_scaled_traffic(load: float) -> CapacityBound:
-        scaled = compute_bound(scale_traffic(plan, load), settings)
+    def confirms_limit(scaled_max_load: float) -> bool:
+        # A much lower limit depends on which submissions a load happens to keep or repeat.
+        limit = bound.max_load
+        return _MIN_CONFIRMING_RATIO * limit <= scaled_max_load <= limit * LOAD_PRECISION
+
+    def bound_scaled_traffic(load: float, is_confirming: bool = False) -> CapacityBound:
+        scaled = compute_bound(
+            scale_traffic(plan, load),
+            lambda first: is_confirming and confirms_limit(load * first.max_load),
+        )
         return structs.replace(scaled, max_load=load * scaled.max_load)
 
     with suppress(InputError):  # `--load` refuses a multiple past the limits on traffic too
         min_load, row_count = bound.max_load * LOAD_PRECISION, _count_scaled_rows(plan)
-        scaled = bound_scaled_traffic(min_load)
-        # A much lower limit depends on which submissions this load happens to keep or repeat.
-        is_confirmed = _MIN_CONFIRMING_RATIO * bound.max_load <= scaled.max_load <= min_load
+        scaled = bound_scaled_traffic(min_load, is_confirming=True)
+        is_confirmed = confirms_limit(scaled.max_load)
         if bound.max_load < 1:
             return bound if is_confirmed else structs.replace(bound, max_load=0.0)
         # `max_load` omits traffic without a route, such as added submissions between contacts.
@@ -123,16 +129,22 @@ def _select_bound(
     # Traffic that cannot be delivered also fills its source, whose store is then not the cause.
     is_overflow_secondary = custody.max_load < 1 and deliverable_bytes < custody.deliverable_bytes
     if bound.max_load < custody.max_load or is_overflow_secondary:
-        bound = _adapt_to_scaled_traffic(plan, bound, settings, compute_path_bound)
+        bound = _adapt_to_scaled_traffic(
+            plan,
+            bound,
+            lambda scaled, stop: compute_path_bound(scaled, settings, is_sufficient=stop),
+        )
     if custody.max_load < bound.max_load and not is_overflow_secondary:
         bound = custody
         if _count_scaled_rows(plan):
-            bound = _adapt_to_scaled_traffic(plan, custody, settings, compute_custody_bound)
+            bound = _adapt_to_scaled_traffic(
+                plan, custody, lambda scaled, _: compute_custody_bound(scaled, settings)
+            )
     return structs.replace(bound, deliverable_bytes=deliverable_bytes)
 
 
 def _count_deliverable_bytes(plan: Plan, settings: Settings) -> int:
-    bounds = compute_path_bound(plan, settings), compute_custody_bound(plan, settings)
+    bounds = compute_path_bound(plan, settings, max_load=0), compute_custody_bound(plan, settings)
     return min(bound.deliverable_bytes for bound in bounds)
 
 

@@ -16,11 +16,12 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
-from lighttime.protocol.routing.graph import LINK, MAX_VOLUME, build_graph_tables
+from lighttime.protocol.routing.graph import LINK, MAX_VOLUME, build_windows
 from lighttime.solvers.arrivals import index_link_masks
 from lighttime.solvers.expansion import (
     STORAGE_ARC,
     TimeExpandedGraph,
+    Vertices,
     choose_vertices,
     count_offered_bytes,
     expand_with_retry_queues,
@@ -140,8 +141,10 @@ class _FlowNetwork:
 
         This is Newton's method: each minimum cut gives the exact multiple that it admits.
         """
-        routable_bytes = self._count_routable_bytes()
         load, cut, arcs = 1.0, self.forecast_cut, np.empty(0, dtype=np.int64)
+        if not limit:
+            return limit, arcs
+        routable_bytes = self._count_routable_bytes()
         if limit <= 1 or not len(cut.arcs):
             load = limit / LOAD_PRECISION
             cut = self._find_cut(load)
@@ -153,18 +156,35 @@ class _FlowNetwork:
         return limit, arcs
 
 
+def build_windows_and_vertices(
+    plan: Plan, settings: Settings, efficiency: float
+) -> tuple[IntArray, Vertices]:
+    """Return the windows at `efficiency` of each contact's rate, and the maximum flows' vertices."""
+    windows = build_windows(plan, np.ceil(plan.contacts.rate * efficiency).astype(np.int64))
+    delay = settings.processing_delay
+    return windows, choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
+
+
 def compute_capacity_bound(
     plan: Plan, settings: Settings, efficiency: float = 1.0
 ) -> CapacityBound:
     """Bound the delivery of `plan.flows` if payload takes `efficiency` of each contact's rate."""
+    return solve_max_flows(plan, settings, *build_windows_and_vertices(plan, settings, efficiency))
+
+
+def solve_max_flows(
+    plan: Plan,
+    settings: Settings,
+    windows: IntArray,
+    vertices: Vertices,
+    max_load: float = MAX_LOAD,
+) -> CapacityBound:
+    """Bound the delivery of `plan.flows`, and look for a limit below `max_load`."""
     commodities = group_flows_by_destination(plan)
     offered = sum(map(count_offered_bytes, commodities))
     if offered > MAX_VOLUME:
         raise InputError(f"the flows offer more than the limit of {describe_size(MAX_VOLUME)}")
-    rates = np.ceil(plan.contacts.rate * efficiency).astype(np.int64)
-    windows = build_graph_tables(plan, rates)["windows"]
     delay = settings.processing_delay
-    vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
     graph = expand_with_retry_queues(plan, windows, delay, vertices)
     graphs = [graph]
     if offered and (gated := expand_with_unconfirmed_copies(plan, windows, delay, vertices)):
@@ -176,7 +196,7 @@ def compute_capacity_bound(
         if len(partitions[-1]) < len(groups) <= _MAX_TOTAL_ARC_COUNT // max(1, len(graph.tail)):
             partitions.append(groups)
 
-    deliverable, max_load = offered, float(MAX_LOAD)
+    deliverable, max_load = offered, float(max_load)
     overloaded: list[Bottleneck] = []
     limiting: list[Bottleneck] = []
     for graph, groups in product(graphs, partitions):
@@ -201,7 +221,7 @@ def _list_period_lengths(plan: Plan, tick: int) -> list[int]:
 
 
 def lower_by_lifetimes(
-    plan: Plan, settings: Settings, tables: dict[str, IntArray], bound: CapacityBound
+    plan: Plan, settings: Settings, windows: IntArray, base: Vertices, bound: CapacityBound
 ) -> CapacityBound:
     """Lower `bound` with the flows of short lifetimes alone.
 
@@ -209,8 +229,7 @@ def lower_by_lifetimes(
     of the next period. The submissions of all even periods, or of all odd ones, thus form one
     maximum flow, on a graph without arcs between their pairs of periods.
     """
-    windows, delay = tables["windows"], settings.processing_delay
-    base = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
+    delay = settings.processing_delay
     node_keys = np.arange(len(plan.nodes))[:, np.newaxis] * base.tick_count
     for length in _list_period_lengths(plan, base.tick):
         flows = [flow for flow in plan.flows if flow.lifetime <= length * base.tick]

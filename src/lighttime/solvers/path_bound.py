@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from collections.abc import Callable
 from itertools import chain
 from typing import Final
 
@@ -11,16 +12,18 @@ from msgspec.structs import replace
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
-from lighttime.protocol.routing.graph import DELAY, build_graph_tables
+from lighttime.protocol.routing.graph import DELAY, index_windows
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.capacity import (
     LOAD_PRECISION,
+    MAX_LOAD,
     Bottleneck,
     CapacityBound,
-    compute_capacity_bound,
+    build_windows_and_vertices,
     list_bottlenecks,
     list_permitted_arcs,
     lower_by_lifetimes,
+    solve_max_flows,
 )
 from lighttime.solvers.expansion import (
     STORAGE_ARC,
@@ -164,7 +167,7 @@ class _PathProgram:
                     # Prices prove a load at any scale. At 1, a resource's value is its capacity.
                     prices = flow.load_prices / flow.load_prices.max()
                     bound = replace(bound, bottlenecks=self._list_priced_resources(prices))
-            elif step:
+            elif step or math.isinf(flow.max_load):  # no resource has a price at a higher load
                 break
         return bound
 
@@ -179,27 +182,35 @@ class _PathProgram:
         return _PathProgram(self._graph, self._signal_times, self._solved_graph, demands, sizes)
 
 
-def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) -> CapacityBound:
+def compute_path_bound(
+    plan: Plan,
+    settings: Settings,
+    efficiency: float = 1.0,
+    max_load: float = MAX_LOAD,
+    is_sufficient: Callable[[CapacityBound], bool] = lambda _: False,
+) -> CapacityBound:
     """Return the bound and the bottleneck that `check` and reports show.
 
     That is the result of `compute_capacity_bound`, lowered by a linear program or, if the plan is
-    too large for one, by `lower_by_lifetimes`.
+    too large for one, by `lower_by_lifetimes`. Only limits below `max_load` are sought, so 0 bounds
+    the bytes alone. The first result is returned if it `is_sufficient`.
     """
-    bound = compute_capacity_bound(plan, settings, efficiency)
+    windows, flow_vertices = build_windows_and_vertices(plan, settings, efficiency)
+    bound = solve_max_flows(plan, settings, windows, flow_vertices, max_load)
     commodities = group_flows_by_destination(plan)
     flows = [*chain(*commodities)]
-    if not bound.deliverable_bytes:
+    if not bound.deliverable_bytes or is_sufficient(bound):
         return bound
-    tables = build_graph_tables(plan, np.ceil(plan.contacts.rate * efficiency).astype(np.int64))
-    windows, delay = tables["windows"], settings.processing_delay
+    delay = settings.processing_delay
     if (
         len(flows) > _MAX_FLOW_COUNT
         or len(commodities) * windows.shape[1] > _MAX_WINDOW_DESTINATION_COUNT
     ):
-        return lower_by_lifetimes(plan, settings, tables, bound)
+        return lower_by_lifetimes(plan, settings, windows, flow_vertices, bound)
     vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
     graph = expand_with_retry_queues(plan, windows, delay, vertices)
     graph = graph.select_arcs(list_permitted_arcs(plan, windows, graph, flows))
+    tables = {"windows": windows} | index_windows(plan, windows)
     windows[DELAY] -= windows[DELAY] % SECOND  # at most the delay of each contact of a window
     search = RouteSearch(tables, delay)
     max_offered_bytes = math.ceil(_FIRST_LOAD_FACTOR * bound.load_factor * bound.offered_bytes)
@@ -210,7 +221,7 @@ def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) 
     arrivals = graph.start + np.append(windows[DELAY], 0)[graph.window]
     demands, sizes = _split_traffic(graph.vertices, flows)
     if len(sizes) > _MAX_DEMAND_COUNT:
-        return lower_by_lifetimes(plan, settings, tables, bound)
+        return lower_by_lifetimes(plan, settings, windows, flow_vertices, bound)
     signal_times = limit_by_expiry(signal_times, arrivals, first_expiry)
     program = _PathProgram(graph, signal_times, *_separate_arrivals(plan, graph, demands, sizes))
     bound = program.lower_max_load(program.lower_bytes(bound))

@@ -60,6 +60,11 @@ MIN_HOP_COST: Final = 1
 
 def build_graph_tables(plan: Plan, rates: IntArray) -> dict[str, IntArray]:
     """Return "windows" and the tables of `index_windows`; `rates` has one value per contact."""
+    windows = build_windows(plan, rates)
+    return {"windows": windows} | index_windows(plan, windows)
+
+
+def build_windows(plan: Plan, rates: IntArray) -> IntArray:
     contacts = plan.contacts
     starts_pass = np.ones(len(contacts.start) + 1, dtype=np.bool_)
     starts_pass[1:-1] = contacts.start[1:] != contacts.end[:-1]
@@ -83,7 +88,7 @@ def build_graph_tables(plan: Plan, rates: IntArray) -> dict[str, IntArray]:
     windows[POSITION] = total[:-1] - total[offsets[windows[LINK]]]
     pass_boundaries = np.flatnonzero(starts_pass[boundaries])
     windows[TAIL] = total[pass_boundaries[1:]].repeat(np.diff(pass_boundaries)) - total[1:]
-    return {"windows": windows} | index_windows(plan, windows)
+    return windows
 
 
 def index_windows(plan: Plan, windows: IntArray) -> dict[str, IntArray]:
