@@ -1,5 +1,6 @@
 from random import Random
 
+import numpy as np
 import pytest
 
 from lighttime.plan.constants import NEVER, SECOND
@@ -38,4 +39,5 @@ def test_both_search_directions_agree_with_relaxation(seed):
         for node, name in enumerate(NODE_NAMES):
             arrival = finder.find_arrival(0, node, time * SECOND)
             assert arrival == min(NEVER, expected.get(name, NEVER) * SECOND)
+            assert finder.find_arrivals(0, np.array([node]), time * SECOND) == [arrival]
             assert (time * SECOND <= finder.list_last_departures(node)[0]) == (arrival <= plan.end)

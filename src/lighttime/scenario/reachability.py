@@ -80,8 +80,9 @@ class _SourceChecker:
         column = self._destinations.searchsorted(destination)
         for sample in set(samples[missed].tolist()):
             if sample not in self._arrivals:
-                row = self._routes.finder.list_arrivals(source, times[sample])
-                self._arrivals[sample] = row[self._destinations]
+                self._arrivals[sample] = self._routes.finder.find_arrivals(
+                    source, self._destinations, times[sample]
+                )
             arrivals[sample] = self._arrivals[sample][column]
         if len(routed := missed[arrivals[samples[missed]] <= deadlines[missed]]):
             index = routed[len(routed) // 2]

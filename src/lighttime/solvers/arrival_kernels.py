@@ -37,6 +37,7 @@ def _search_times(
     links: IntArray,
     offsets: IntArray,
     is_transit: IntArray,
+    is_searched: IntArray,
     processing_delay: int,
     is_backward: bool,
     root: int,
@@ -47,6 +48,7 @@ def _search_times(
     """Set `keys` to the earliest arrivals from `root`, or the negated latest departures to it.
 
     `keys` and the scratch array `tree`, of twice its length, are filled with the unreached value.
+    The search enters only the nodes that `is_searched` selects.
     """
     unreached = keys[root]
     keys[root] = root_key
@@ -62,7 +64,7 @@ def _search_times(
         for link in range(offsets[node], offsets[node + 1]):
             first_row, end_row, peer = links[link, 0], links[link, 1], links[link, 2]
             best = keys[peer]
-            if best <= key + processing_delay:
+            if not is_searched[peer] or best <= key + processing_delay:
                 continue
             if is_backward:
                 arrival = -key - processing_delay

@@ -52,7 +52,11 @@ class ArrivalFinder:
         offsets = owners[links].searchsorted(np.arange(len(self.is_transit) + 1))
         return np.stack((rows[links], rows[links + 1], peers[links]), axis=1), offsets
 
-    def _search_times(self, is_backward: bool, root: int, root_key: int) -> IntArray:
+    def _search_times(
+        self, is_backward: bool, root: int, root_key: int, targets: IntArray | None = None
+    ) -> IntArray:
+        is_searched = self.is_transit.copy()
+        is_searched[slice(None) if targets is None else targets] = 1
         keys = np.full(len(self.is_transit), NEVER)
         start, end, delay = self._contacts
         search_times(
@@ -61,6 +65,7 @@ class ArrivalFinder:
             delay,
             *self._adjacencies[is_backward],
             self.is_transit,
+            is_searched,
             self._processing_delay,
             is_backward,
             root,
@@ -73,6 +78,10 @@ class ArrivalFinder:
     def list_arrivals(self, source: int, time: int) -> IntArray:
         """Return the earliest arrival, or `NEVER`, at each node of a submission at `time`."""
         return self._search(False, int(source), int(time))
+
+    def find_arrivals(self, source: int, destinations: IntArray, time: int) -> IntArray:
+        """Return `list_arrivals` at `destinations`, skipping the other nodes without transit."""
+        return self._search_times(False, int(source), int(time), destinations)[destinations]
 
     def find_arrival(self, source: int, destination: int, time: int) -> int:
         return self.list_arrivals(source, time).item(destination)

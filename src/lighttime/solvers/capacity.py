@@ -159,7 +159,7 @@ class _FlowNetwork:
 def build_windows_and_vertices(
     plan: Plan, settings: Settings, efficiency: float
 ) -> tuple[IntArray, Vertices]:
-    """Return the windows at `efficiency` of each contact's rate, and the maximum flows' vertices."""
+    """Return the windows at `efficiency` of each rate, and the maximum flows' vertices."""
     windows = build_windows(plan, np.ceil(plan.contacts.rate * efficiency).astype(np.int64))
     delay = settings.processing_delay
     return windows, choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)

@@ -382,8 +382,10 @@ class TimeParser:
             end[is_time_of_day] = (start + durations)[is_time_of_day]
         else:
             end = self._parse_column("end", "")
-        self._reject_partial_offsets()
-        self._reject_partial_meridiem(end - start)
+        columns = (table.cells[meaning].cast(pl.String) for meaning in ("start", "end"))
+        if any(column.str.contains(":", literal=True).any() for column in columns):
+            self._reject_partial_offsets()
+            self._reject_partial_meridiem(end - start)
         self._reject_ignored_dates("start", start)
         self._reject_separate_meridiem("start")
         self._reject_day_numbers("start", start, end)
