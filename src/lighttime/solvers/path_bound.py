@@ -34,6 +34,7 @@ from lighttime.solvers.expansion import (
     group_flows_by_destination,
     limit_by_expiry,
 )
+from lighttime.solvers.greedy_flow import find_fitting_demands
 from lighttime.solvers.path_flow import (
     Demands,
     PathFlow,
@@ -139,6 +140,10 @@ class _PathProgram:
         )
         return solver.solve_flow(max_row_count)
 
+    def _find_fitting_demands(self, load: float) -> IntArray | None:
+        sizes = load * self._sizes.astype(np.float64)
+        return find_fitting_demands(self._solved_graph, self._signal_times, self._demands, sizes)
+
     def _list_priced_resources(self, prices: FloatArray) -> list[Bottleneck]:
         values = prices * self._graph.capacity
         arcs = np.flatnonzero(values >= 1)
@@ -146,6 +151,9 @@ class _PathProgram:
 
     def lower_bytes(self, bound: CapacityBound) -> CapacityBound:
         """Lower `bound` at a load of 1. After a real reduction, name the priced resources."""
+        if (routable := self._find_fitting_demands(1.0)) is not None:
+            deliverable = min(bound.deliverable_bytes, int(self._sizes[routable].sum()))
+            return replace(bound, deliverable_bytes=deliverable)
         flow = self._solve_flow(1.0, _MAX_ROW_COUNT)
         deliverable = min(bound.deliverable_bytes, int(flow.upper_bound))
         previous = min(bound.deliverable_bytes, self._sizes[np.isfinite(flow.path_costs)].sum())
@@ -159,6 +167,8 @@ class _PathProgram:
         """Lower `bound.max_load` by Newton's method. Below 1, its bottlenecks are kept."""
         is_overloaded = bound.max_load < 1
         for step in range(_MAX_LOAD_STEP_COUNT if bound.max_load else 0):
+            if self._find_fitting_demands(bound.max_load / LOAD_PRECISION) is not None:
+                break
             load = bound.max_load * (1 / LOAD_PRECISION if step else _FIRST_LOAD_FACTOR)
             flow = self._solve_flow(load, _MAX_ROW_COUNT // _MAX_LOAD_STEP_COUNT)
             if load * flow.max_load < bound.max_load / LOAD_PRECISION:
@@ -167,7 +177,7 @@ class _PathProgram:
                     # Prices prove a load at any scale. At 1, a resource's value is its capacity.
                     prices = flow.load_prices / flow.load_prices.max()
                     bound = replace(bound, bottlenecks=self._list_priced_resources(prices))
-            elif step or math.isinf(flow.max_load):  # no resource has a price at a higher load
+            elif step:
                 break
         return bound
 
