@@ -72,33 +72,27 @@ def _count_scaled_rows(plan: Plan) -> int:
 def _adapt_to_scaled_traffic(
     plan: Plan,
     bound: CapacityBound,
-    compute_bound: Callable[[Plan, Callable[[CapacityBound], bool]], CapacityBound],
+    compute_bound: Callable[[Plan, float], CapacityBound],
 ) -> CapacityBound:
     """Return `bound` with a `max_load` that holds for `scale_traffic`.
 
     The solvers multiply each submission's size. `scale_traffic` changes their number instead, and
     keeps a backlog. That admits more if single submissions or a backlog saturate a resource.
     Below 1, a multiple that the scaled traffic does not confirm becomes 0, which is not stated.
+    The second argument of `compute_bound` is the `min_confirming_load` of `compute_path_bound`.
     """
     if not 0 < bound.max_load < MAX_LOAD:
         return bound
 
-    def confirms_limit(scaled_max_load: float) -> bool:
-        # A much lower limit depends on which submissions a load happens to keep or repeat.
-        limit = bound.max_load
-        return _MIN_CONFIRMING_RATIO * limit <= scaled_max_load <= limit * LOAD_PRECISION
-
-    def bound_scaled_traffic(load: float, is_confirming: bool = False) -> CapacityBound:
-        scaled = compute_bound(
-            scale_traffic(plan, load),
-            lambda first: is_confirming and confirms_limit(load * first.max_load),
-        )
+    def bound_scaled_traffic(load: float, min_confirming_load: float = math.inf) -> CapacityBound:
+        scaled = compute_bound(scale_traffic(plan, load), min_confirming_load)
         return structs.replace(scaled, max_load=load * scaled.max_load)
 
     with suppress(InputError):  # `--load` refuses a multiple past the limits on traffic too
         min_load, row_count = bound.max_load * LOAD_PRECISION, _count_scaled_rows(plan)
-        scaled = bound_scaled_traffic(min_load, is_confirming=True)
-        is_confirmed = confirms_limit(scaled.max_load)
+        scaled = bound_scaled_traffic(min_load, _MIN_CONFIRMING_RATIO / LOAD_PRECISION)
+        # A much lower limit depends on which submissions this load happens to keep or repeat.
+        is_confirmed = _MIN_CONFIRMING_RATIO * bound.max_load <= scaled.max_load <= min_load
         if bound.max_load < 1:
             return bound if is_confirmed else structs.replace(bound, max_load=0.0)
         # `max_load` omits traffic without a route, such as added submissions between contacts.
@@ -132,7 +126,7 @@ def _select_bound(
         bound = _adapt_to_scaled_traffic(
             plan,
             bound,
-            lambda scaled, stop: compute_path_bound(scaled, settings, is_sufficient=stop),
+            lambda scaled, load: compute_path_bound(scaled, settings, min_confirming_load=load),
         )
     if custody.max_load < bound.max_load and not is_overflow_secondary:
         bound = custody

@@ -1,7 +1,7 @@
-"""A greedy solution of the path program. If it delivers everything, no prices can lower a bound.
+"""A greedy solution of the path program. No prices prove a bound below what it delivers.
 
-Demands take their earliest paths in order of deadline, and are never rerouted. A failure therefore
-proves nothing.
+Demands take their earliest paths in order of deadline. Each further pass starts again, with the
+demands that did not fit first. A failure proves nothing.
 """
 
 from typing import Final
@@ -14,6 +14,7 @@ from lighttime.solvers.expansion import TimeExpandedGraph
 from lighttime.solvers.path_flow import Demands, _find_held_rows
 
 _MAX_VISIT_COUNT: Final = 100_000_000  # of arcs and vertices; about 0.4 s of CPU time
+_MAX_PASS_COUNT: Final = 8
 _MIN_SIZE: Final = 1e-3  # in bytes; less is a rounding error
 
 # Fields of the `arcs` table. An arc loads its own row, and rows HELD_FIRST:HELD_END.
@@ -99,9 +100,12 @@ def _route_demands(
     demands: IntArray,
     sizes: FloatArray,
     has_path: IntArray,
-) -> bool:
-    """Return whether all `demands` that have a path fit; clear `has_path` for the others."""
-    visit_count = 2  # grows by at least 2 per search, so it is also a unique stamp
+    visit_count: int,
+) -> int:
+    """Reduce `sizes` to the bytes that have a path and do not fit; return the new `visit_count`.
+
+    That count grows by at least 2 per search, so it is also the search's stamp.
+    """
     for index in range(len(sizes)):
         remaining, min_residual = sizes[index], _MIN_SIZE
         while remaining >= _MIN_SIZE:
@@ -109,8 +113,10 @@ def _route_demands(
                 arcs, vertices, residuals, min_residual, demands[index], visit_count
             )
             visit_count += count
-            if visit_count > _MAX_VISIT_COUNT or (sink >= 0 and min_residual < 0):
-                return False
+            if visit_count > _MAX_VISIT_COUNT:
+                return visit_count
+            if sink >= 0 and min_residual < 0:
+                break
             if sink >= 0:
                 size = min(remaining, _load_path(arcs, vertices, residuals, sink, 0.0))
                 # A path that returns to a node can load one row several times.
@@ -122,16 +128,21 @@ def _route_demands(
                 has_path[index], remaining = 0, 0.0
             else:
                 min_residual = -np.inf  # search again, without capacities
-    return True
+        sizes[index] = remaining
+    return visit_count
 
 
 route_demands = compile_kernel(_route_demands, nogil=True)
 
 
-def find_fitting_demands(
-    graph: TimeExpandedGraph, signal_times: IntArray, demands: Demands, sizes: FloatArray
+def route_greedily(
+    graph: TimeExpandedGraph,
+    signal_times: IntArray,
+    demands: Demands,
+    sizes: FloatArray,
+    target_size: float = np.inf,
 ) -> IntArray | None:
-    """Return the demands that have a path if greedy routing delivers all their `sizes`."""
+    """Return the demands that have a path if all their `sizes` fit, or `target_size` bytes do."""
     outbound = graph.tail.argsort(kind="stable")
     arcs = np.array([graph.tail, graph.head, *_find_held_rows(graph, signal_times), outbound])
     indexes = np.arange(len(graph.vertices.keys) + 1)
@@ -142,7 +153,17 @@ def find_fitting_demands(
     vertices = np.array([offsets[:-1], offsets[1:], by_time, by_time.argsort(), *scratch])
     first_sinks = graph.vertices.find_vertices(graph.vertices.get_nodes(demands.deadline), 0)
     order = np.lexsort((times[demands.origin], times[demands.deadline]))
-    rows = np.column_stack((demands.origin, first_sinks, demands.deadline))[order]
-    residuals, has_path = graph.capacity.astype(np.float64), np.ones_like(order)
-    fits = route_demands(arcs, vertices, residuals, rows, sizes[order], has_path)
-    return order[has_path > 0] if fits else None
+    rows, visit_count = np.column_stack((demands.origin, first_sinks, demands.deadline)), 1
+    for _ in range(_MAX_PASS_COUNT):
+        residuals, remaining = graph.capacity.astype(np.float64), sizes[order]
+        has_path = np.ones_like(order)
+        visit_count = route_demands(
+            arcs, vertices, residuals, rows[order], remaining, has_path, visit_count
+        )
+        if visit_count > _MAX_VISIT_COUNT:
+            break
+        routable, fits = order[has_path > 0], remaining < _MIN_SIZE
+        if fits.all() or sizes[routable].sum() - remaining.sum() >= target_size:
+            return routable
+        order = order[fits.argsort(kind="stable")]
+    return None

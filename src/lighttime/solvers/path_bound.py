@@ -2,7 +2,6 @@
 
 import dataclasses
 import math
-from collections.abc import Callable
 from itertools import chain
 from typing import Final
 
@@ -34,7 +33,7 @@ from lighttime.solvers.expansion import (
     group_flows_by_destination,
     limit_by_expiry,
 )
-from lighttime.solvers.greedy_flow import find_fitting_demands
+from lighttime.solvers.greedy_flow import route_greedily
 from lighttime.solvers.path_flow import (
     Demands,
     PathFlow,
@@ -44,6 +43,7 @@ from lighttime.solvers.path_flow import (
 )
 
 _MIN_REDUCTION: Final = 0.002
+_MAX_GREEDY_GAP: Final = 0.001  # of the bound and of its shortfall, which have three digits
 _MAX_LOAD_STEP_COUNT: Final = 8
 _FIRST_LOAD_FACTOR: Final = 1.25  # prices converge slowly at a load that almost fits
 _MAX_WINDOW_DESTINATION_COUNT: Final = 3000
@@ -140,9 +140,11 @@ class _PathProgram:
         )
         return solver.solve_flow(max_row_count)
 
-    def _find_fitting_demands(self, load: float) -> IntArray | None:
+    def route_greedily(self, load: float, target_size: float = math.inf) -> IntArray | None:
         sizes = load * self._sizes.astype(np.float64)
-        return find_fitting_demands(self._solved_graph, self._signal_times, self._demands, sizes)
+        return route_greedily(
+            self._solved_graph, self._signal_times, self._demands, sizes, target_size
+        )
 
     def _list_priced_resources(self, prices: FloatArray) -> list[Bottleneck]:
         values = prices * self._graph.capacity
@@ -151,8 +153,10 @@ class _PathProgram:
 
     def lower_bytes(self, bound: CapacityBound) -> CapacityBound:
         """Lower `bound` at a load of 1. After a real reduction, name the priced resources."""
-        if (routable := self._find_fitting_demands(1.0)) is not None:
-            deliverable = min(bound.deliverable_bytes, int(self._sizes[routable].sum()))
+        deliverable = bound.deliverable_bytes
+        tolerance = _MAX_GREEDY_GAP * min(deliverable, bound.offered_bytes - deliverable)
+        if (routable := self.route_greedily(1.0, deliverable - tolerance)) is not None:
+            deliverable = min(deliverable, int(self._sizes[routable].sum()))
             return replace(bound, deliverable_bytes=deliverable)
         flow = self._solve_flow(1.0, _MAX_ROW_COUNT)
         deliverable = min(bound.deliverable_bytes, int(flow.upper_bound))
@@ -165,10 +169,12 @@ class _PathProgram:
 
     def lower_max_load(self, bound: CapacityBound) -> CapacityBound:
         """Lower `bound.max_load` by Newton's method. Below 1, its bottlenecks are kept."""
-        is_overloaded = bound.max_load < 1
+        is_overloaded, greedy_limit = bound.max_load < 1, math.inf
         for step in range(_MAX_LOAD_STEP_COUNT if bound.max_load else 0):
-            if self._find_fitting_demands(bound.max_load / LOAD_PRECISION) is not None:
-                break
+            if bound.max_load != greedy_limit:
+                greedy_limit = bound.max_load
+                if self.route_greedily(greedy_limit / LOAD_PRECISION) is not None:
+                    break
             load = bound.max_load * (1 / LOAD_PRECISION if step else _FIRST_LOAD_FACTOR)
             flow = self._solve_flow(load, _MAX_ROW_COUNT // _MAX_LOAD_STEP_COUNT)
             if load * flow.max_load < bound.max_load / LOAD_PRECISION:
@@ -197,19 +203,20 @@ def compute_path_bound(
     settings: Settings,
     efficiency: float = 1.0,
     max_load: float = MAX_LOAD,
-    is_sufficient: Callable[[CapacityBound], bool] = lambda _: False,
+    min_confirming_load: float = math.inf,
 ) -> CapacityBound:
     """Return the bound and the bottleneck that `check` and reports show.
 
     That is the result of `compute_capacity_bound`, lowered by a linear program or, if the plan is
     too large for one, by `lower_by_lifetimes`. Only limits below `max_load` are sought, so 0 bounds
-    the bytes alone. The first result is returned if it `is_sufficient`.
+    the bytes alone. The program is not solved if the limit is proved to be from
+    `min_confirming_load` to 1.
     """
     windows, flow_vertices = build_windows_and_vertices(plan, settings, efficiency)
     bound = solve_max_flows(plan, settings, windows, flow_vertices, max_load)
     commodities = group_flows_by_destination(plan)
     flows = [*chain(*commodities)]
-    if not bound.deliverable_bytes or is_sufficient(bound):
+    if not bound.deliverable_bytes:
         return bound
     delay = settings.processing_delay
     if (
@@ -234,6 +241,11 @@ def compute_path_bound(
         return lower_by_lifetimes(plan, settings, windows, flow_vertices, bound)
     signal_times = limit_by_expiry(signal_times, arrivals, first_expiry)
     program = _PathProgram(graph, signal_times, *_separate_arrivals(plan, graph, demands, sizes))
+    if (
+        min_confirming_load <= bound.max_load <= 1
+        and program.route_greedily(min_confirming_load) is not None
+    ):
+        return bound
     bound = program.lower_max_load(program.lower_bytes(bound))
     while minor_program := program.select_minor_flows():
         program = minor_program
