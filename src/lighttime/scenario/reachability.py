@@ -1,7 +1,6 @@
 """Warnings about flows that the planned contacts cannot deliver, whatever the other traffic."""
 
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Final
 
 import numpy as np
@@ -18,7 +17,6 @@ _MAX_SEARCH_WORK: Final = 50_000_000  # link visits, shared by all flows
 _NODE_WORK: Final = 8  # the link visits that take as long as a visit to a node
 _MAX_SAMPLES_PER_FLOW: Final = 500
 _MAX_SAMPLES_PER_SOURCE: Final = 5000
-_THREAD_COUNT: Final = 8
 
 
 def list_policies(plan: Plan, flow: Flow) -> list[Policy]:
@@ -226,19 +224,13 @@ def find_flow_warnings(plan: Plan, settings: Settings) -> dict[str, list[str]]:
 
     report_routes = RouteIndex(plan, arrivals.unrestricted)
     indexes: dict[LinkMasks, RouteIndex] = {frozenset(): report_routes}
+    warnings = {}
     for (_, masks), flows in groups.items():
         if masks not in indexes:
             indexes[masks] = RouteIndex(plan, arrivals.get_finder(flows[0]))
-
-    def check_group(flows: list[Flow]) -> dict[str, list[str]]:
         sample_count = min(
             _MAX_SAMPLES_PER_SOURCE, 1 + search_count * len(flows) // len(plan.flows)
         )
-        routes = indexes[arrivals.get_link_masks(flows[0])]
-        checker = _SourceChecker(plan, flows, routes, report_routes, sample_count)
-        return {flow.name: checker.check_flow(flow) for flow in flows}
-
-    # The searches release the GIL; threads pay off only if each search is long.
-    with ThreadPoolExecutor(_THREAD_COUNT if len(plan.nodes) > 100 else 1) as executor:
-        results = executor.map(check_group, groups.values())
-        return {name: warnings for result in results for name, warnings in result.items()}
+        checker = _SourceChecker(plan, flows, indexes[masks], report_routes, sample_count)
+        warnings |= {flow.name: checker.check_flow(flow) for flow in flows}
+    return warnings

@@ -5,7 +5,6 @@ to it and earliest arrival from it, and thus a route between any two nodes. That
 the fastest, so a query that no landmark satisfies takes an exact search.
 """
 
-from threading import Lock
 from typing import Final
 
 import numpy as np
@@ -19,11 +18,10 @@ _MISSES_PER_LANDMARK: Final = 4  # a landmark costs up to four searches
 
 
 class RouteIndex:
-    """Landmarks on the routes that `finder` has found. Threads may share it."""
+    """Landmarks on the routes that `finder` has found."""
 
     def __init__(self, plan: Plan, finder: ArrivalFinder) -> None:
         self._plan, self.finder = plan, finder
-        self._lock = Lock()
         self._miss_count = self._landmark_count = 0
         self._nodes = np.empty(_MAX_LANDMARK_COUNT, dtype=np.int64)
         self._departures, self._arrivals = np.empty(
@@ -51,25 +49,24 @@ class RouteIndex:
 
     def record_route(self, source: int, destination: int, time: int, deadline: int) -> None:
         """Count a route that the index missed, and periodically add a landmark on such a route."""
-        with self._lock:
-            self._miss_count += 1
-            row = self._landmark_count
-            if self._miss_count % _MISSES_PER_LANDMARK or row == _MAX_LANDMARK_COUNT:
-                return
-            finder, plan = self.finder, self._plan
-            arrivals = finder.list_arrivals(source, time)
-            departures = finder.list_last_departures(destination, deadline)
-            is_candidate = finder.is_transit != 0
-            is_candidate[[source, destination]] = True
-            nodes = np.flatnonzero(is_candidate & (arrivals <= departures))
-            if not len(nodes):
-                return
-            # A node with much slack and many links is likely to serve other pairs too.
-            slack = departures[nodes] - arrivals[nodes]
-            link_counts = np.diff(plan.link_offsets)[nodes]
-            best = (slack * np.log2(2 + link_counts)).argmax()
-            node, landmark_time = nodes[best], arrivals[nodes[best]] + slack[best] // 2
-            self._nodes[row] = node
-            self._departures[row] = finder.list_last_departures(node, landmark_time)
-            self._arrivals[row] = finder.list_arrivals(node, landmark_time)
-            self._landmark_count += 1
+        self._miss_count += 1
+        row = self._landmark_count
+        if self._miss_count % _MISSES_PER_LANDMARK or row == _MAX_LANDMARK_COUNT:
+            return
+        finder, plan = self.finder, self._plan
+        arrivals = finder.list_arrivals(source, time)
+        departures = finder.list_last_departures(destination, deadline)
+        is_candidate = finder.is_transit != 0
+        is_candidate[[source, destination]] = True
+        nodes = np.flatnonzero(is_candidate & (arrivals <= departures))
+        if not len(nodes):
+            return
+        # A node with much slack and many links is likely to serve other pairs too.
+        slack = departures[nodes] - arrivals[nodes]
+        link_counts = np.diff(plan.link_offsets)[nodes]
+        best = (slack * np.log2(2 + link_counts)).argmax()
+        node, landmark_time = nodes[best], arrivals[nodes[best]] + slack[best] // 2
+        self._nodes[row] = node
+        self._departures[row] = finder.list_last_departures(node, landmark_time)
+        self._arrivals[row] = finder.list_arrivals(node, landmark_time)
+        self._landmark_count += 1
