@@ -43,7 +43,7 @@ Failures and wrong guesses:
 - Most storage rows are implied by their neighbors. [Removing them](experiments/implied_storage_rows.patch) cut the paths' rows 2 to 5 times and
   gave better prices, but the three plans took 7.7, 7.1 and 9.7 s instead of 5.3, 7.3 and 12.8. The budget counts rows, so the solver
   ran more rounds. It also changes the digits of warnings.
-- Routing in order of submission delivered 85% to 87% in a first pass where the order of deadlines delivered 91% to 99%.
+- On two of three plans, routing in order of submission delivered 85% to 87% in a first pass where the order of deadlines delivered 91% to 99%.
 - 24 passes instead of 8 proved 3 more of 16 failed cases, all on one of nine plans, and triple the cost of the others.
 
 ## Smaller changes

@@ -224,7 +224,7 @@ def find_flow_warnings(plan: Plan, settings: Settings) -> dict[str, list[str]]:
 
     report_routes = RouteIndex(plan, arrivals.unrestricted)
     indexes: dict[LinkMasks, RouteIndex] = {frozenset(): report_routes}
-    warnings = {}
+    warnings: dict[str, list[str]] = {}
     for (_, masks), flows in groups.items():
         if masks not in indexes:
             indexes[masks] = RouteIndex(plan, arrivals.get_finder(flows[0]))
