@@ -10,6 +10,8 @@
   keeps a share for the normal bundles, which the forecast routes through it, and cannot know that they took the other relay. Beside an unused share,
   bulk [may fill only half of the store](../storage-rule.md). The sender learns that after its second pass. Its request raises the bulk's
   share in the third, but the answer arrives when that last pass has ended.
+- **Since [one planning rule](../one-planner.md):** The plan gets quotas, and again delivers 1 normal bundle and 26 bulk ones, which was not traced anew.
+  With `routing.planner=none`, 11 and 17 arrive.
 - **Failed attempts:**
   - Sending without credit in the last pass: the relay declines the bundles, and 27 arrive.
   - Letting a class exceed half of the store with storage that is in no share: 32 arrive. But of 150 similar plans, 30 then deliver fewer normal

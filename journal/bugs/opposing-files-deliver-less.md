@@ -15,6 +15,8 @@
 | [No claims on a hop that accepts bundles](needless-claims.md) (5186d3a) | A hop is overdue a planned round trip later, and reports no distance until then. In one plan the first claim comes after 9,317 s instead of 6,917 s, and a link ends before the file has passed. |
 | [No quotas from an overloaded flow](overloaded-quotas.md) (8b85335) | In one plan the relay takes 15 fragments of a bulk file instead of 8, which fills it. The destination declines them while it holds its own small flow, and the relay takes that flow only by eviction. |
 
+Since [one planning rule](../one-planner.md), the third plan gets reservations, and delivers 1 of the 10 small submissions that its test expects. That was not traced anew.
+
 - **Failed attempts,** compared with a813754:
 
 | Attempt | Result |

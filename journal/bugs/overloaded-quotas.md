@@ -25,6 +25,5 @@
   Sixty plans of `congested_plans.py` keep their digests. Of 13 overloaded workloads, six gain (`crossing` seed 41, with
   load 2 and halved stores, from 79.9% to 94.9%), and seed 104 falls from 87.1% to 84.7%. A `solar-system` plan with an
   eighth of its stores falls from 97.6% to 97.0%.
-- **Test:** `test_plan_without_a_linear_program_gets_no_quotas_that_overfill_a_relay`,
-  `test_quotas_deliver_no_less_than_routing_without_them`, `test_flow_whose_unconfirmed_copies_overfill_a_relay_gives_no_quotas` and
-  `test_unconfirmed_copies_are_counted_for_too_many_submissions_to_reserve`.
+- **Superseded:** [One planning rule](../one-planner.md) deleted the minimum-cost flow and its two tests.
+- **Test:** `test_quotas_deliver_no_less_than_routing_without_them` and `test_unconfirmed_copies_are_counted_for_too_many_submissions_to_reserve`.

@@ -1,4 +1,4 @@
-# A backlog waited for a full relay beside an idle link to one with space (partly open)
+# A backlog waited for a full relay beside an idle link to one with space
 
 - **Found by:** tracing the plans with small relays that deliver less than in 0.3.0.
 - **Symptom:** One source overloads relays of 300 kB and 2 MB, without faults. 28 submissions arrive, against 43 in 0.3.0. The larger relay stays half empty.
@@ -11,7 +11,7 @@
   copies in at most half of a store. With both fixes, 64 of 600 fault-free plans are over 5 points better than with a35685f and none is worse. Of 500 with
   outages, 36 are better and 6 worse, by up to 11 points. Other fault-free plans [do get worse](single-source-quotas-deliver-less.md), one by 35% (7.7 points):
   of an independent tester's about 610 plans, some with unplanned loss, 53 differ in delivered bytes, 13 are over 10% worse and 6 over 10% better. Their sum is 1 to 2% lower.
-- **Open:** In other plans, until the first relay reports that it is full, the others get only half of their storage. Before the second fix, 83 of 1,000
+- **Left by both fixes:** In other plans, until the first relay reported that it was full, the others got only half of their storage. Before the second fix, 83 of 1,000
   fault-free plans with one source and two or three small relays were over 5 points below 0.3.0, by up to 39, and 63 above.
 - **Failed attempts,** each together with the fix except the first, in plans that differ from a35685f by over 5 points:
 
@@ -21,4 +21,4 @@
   | Keep the quotas of a single source, as 0.3.0 did | 400 without faults | 47 | 3, by up to 11 |
   | | 2,000 with loss, outages and late return passes | 35 | 37, by up to 33 |
 
-- **Test:** `test_second_relay_is_filled_if_the_first_is_full`. Its last failing case passes with [one planning rule](../one-planner.md), which gives such plans quotas.
+- **Test:** `test_second_relay_is_filled_if_the_first_is_full`. Its last failing case passes with [one planning rule](../one-planner.md), which gives such plans quotas. The random plans were not replayed.

@@ -17,8 +17,8 @@
   therefore wrote them all at a scripted crash. The successor now recovers from the store and the queue, and
   inherits that queue. On a chain with 39 scripted crashes, 54 runs of `verification.exact_recovery` passed, in
   which 277 successors inherited a queue.
-- **Still open:** A replay writes its queue when that is full; the test of that is an expected failure. After a power
-  loss no sync time is known, so the queue would have to hold the node's whole ledger.
+- **Left open by the queue:** A replay wrote its queue when that was full. After a power
+  loss no sync time is known, so the queue would have had to hold the node's whole ledger.
 - **Failed attempts:** Holding whole periodic commits was rejected on paper: with opposing flows,
   each node's commit has copies for which the other's waits.
 
