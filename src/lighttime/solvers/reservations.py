@@ -26,7 +26,7 @@ _MAX_FAILURE_COUNT: Final = 32  # in one round; with more, the plan counts as ov
 _MAX_UNRESERVED_COUNT: Final = 3
 # A submission that has not fitted in this many rounds also precedes the expedited ones.
 _PRECEDENCE_FAILURE_COUNT: Final = 2
-# A submission takes the first that has a path.
+# A submission takes the first whose path meets its due time, or else the first that has a path.
 _MARGINS: Final = (
     Margins(),
     Margins(False),
@@ -170,8 +170,13 @@ class _Planner:
         if not may_detour:
             margins = Margins(needs_prompt_report=False)
             return resources.find_path(submission, margins, self.cheapest_routes[submission])
-        paths = (resources.find_path(submission, margins, None) for margins in _MARGINS)
-        return next(filter(None, paths), [])
+        late_path: list[Transfer] = []  # with the strictest margins, if none meets the due time
+        for margins in _MARGINS:
+            path = resources.find_path(submission, margins, None)
+            if path and path[-1].arrival <= self.due_times[submission]:
+                return path
+            late_path = late_path or path
+        return late_path
 
 
 def _tabulate_paths(resources: Resources, paths: _Paths) -> IntArray:
