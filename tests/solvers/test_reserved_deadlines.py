@@ -1,4 +1,4 @@
-"""A reserved path meets the deadline of its submission if any path that fits does."""
+"""Reservations do not cost a deadline that a path with smaller margins meets."""
 
 import pytest
 
@@ -30,3 +30,25 @@ def test_track_without_a_prompt_report_is_reserved_for_a_deadline(priority):
     summary = audit_ledgers(run_config, run_in_process(run_config))
     assert summary.has_passed
     assert summary.is_on_time
+
+
+_IS_RESERVED_LATE = pytest.mark.xfail(strict=True, reason="journal/bugs/reserved-path-is-late.md")
+
+
+@pytest.mark.parametrize(
+    ("planner", "routine_count"),
+    [("auto", 0), ("none", 1), pytest.param("auto", 1, marks=_IS_RESERVED_LATE)],
+)
+def test_product_spans_two_passes_for_a_deadline(planner, routine_count):
+    contacts = [
+        *both_ways("rover", "early", HOUR, HOUR + 300, 256_000, 0.01),
+        *both_ways("rover", "early", 2 * HOUR, 2 * HOUR + 300, 256_000, 0.01),
+        *both_ways("early", "earth", 3 * HOUR, 5 * HOUR, 256_000, 900),
+        *both_ways("rover", "late", 8 * HOUR, 8 * HOUR + 1200, 256_000, 0.01),
+        *both_ways("late", "earth", 10 * HOUR, 12 * HOUR, 256_000, 900),
+    ]
+    options = {"size": 12_000_000, "lifetime": 24 * HOUR}
+    flows = [make_flow("rover", "earth", name="urgent", deadline=6 * HOUR, **options)]
+    flows += [make_flow("rover", "earth", name="routine", **options)] * routine_count
+    run_config = make_run_config(contacts, flows, settings=[f"routing.planner={planner}"])
+    assert audit_ledgers(run_config, run_in_process(run_config)).is_on_time

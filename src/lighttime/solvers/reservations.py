@@ -35,6 +35,7 @@ _MARGINS: Final = (
     Margins(False, False, 1e-2, False),
 )
 _SPANNING_MARGINS: Final = Margins(False, False, 1e-2, needs_one_window=False)
+_CHEAPEST_MARGINS: Final = Margins(needs_prompt_report=False)
 
 _Paths = dict[Submission, list[Transfer]]
 
@@ -73,7 +74,8 @@ def build_reservation_table(
             )
         )
         resources = Resources(plan, settings, search.windows)
-        paths = planner.reserve_paths(resources, submissions, round_index > 0)
+        margins = None if round_index else _CHEAPEST_MARGINS
+        paths = planner.reserve_paths(resources, submissions, margins)
         failures = [submission for submission in submissions if submission not in paths]
         if not round_index and not failures:
             return {}
@@ -87,6 +89,12 @@ def build_reservation_table(
             break
     if not best or not best[1]:
         return None
+    if any(path[-1].arrival > planner.due_times[item] for item, path in best[1].items()):
+        # One window per hop is not worth a deadline if the cheapest routes fit in several.
+        resources = Resources(plan, settings, search.windows)
+        margins = _CHEAPEST_MARGINS._replace(needs_one_window=False)
+        if len(planner.reserve_paths(resources, submissions, margins)) == len(submissions):
+            return {}
     _reserve_spanning_paths(*best, submissions)
     return {"reservations": _tabulate_paths(*best)}
 
@@ -146,9 +154,12 @@ class _Planner:
                 self.due_times[item] = due_time if arrival <= due_time else item.deadline
 
     def reserve_paths(
-        self, resources: Resources, submissions: list[Submission], may_detour: bool
+        self, resources: Resources, submissions: list[Submission], cheapest_margins: Margins | None
     ) -> _Paths:
-        """Return the paths of those of `submissions` that fit, reserved in their order."""
+        """Return the paths of those of `submissions` that fit, reserved in their order.
+
+        With `cheapest_margins`, only the cheapest routes count, and the first failure ends it.
+        """
         stores = resources.stores
         # A refusal is final, so earlier paths must leave space for each submission at its source.
         for item in submissions:
@@ -156,20 +167,18 @@ class _Planner:
         paths: _Paths = {}
         for count, item in enumerate(submissions, 1):
             stores[item.source].add_charge(item.time, item.time + 1, -item.charge)
-            path = self._find_path(resources, item, may_detour)
+            if cheapest_margins is None:
+                path = self._find_path(resources, item)
+            else:
+                path = resources.find_path(item, cheapest_margins, self.cheapest_routes[item])
             if path:
                 paths[item] = path
                 resources.reserve_path(item, path)
-            elif not may_detour or count - len(paths) > _MAX_FAILURE_COUNT:
+            elif cheapest_margins is not None or count - len(paths) > _MAX_FAILURE_COUNT:
                 break
         return paths
 
-    def _find_path(
-        self, resources: Resources, submission: Submission, may_detour: bool
-    ) -> list[Transfer]:
-        if not may_detour:
-            margins = Margins(needs_prompt_report=False)
-            return resources.find_path(submission, margins, self.cheapest_routes[submission])
+    def _find_path(self, resources: Resources, submission: Submission) -> list[Transfer]:
         late_path: list[Transfer] = []  # with the strictest margins, if none meets the due time
         for margins in _MARGINS:
             path = resources.find_path(submission, margins, None)

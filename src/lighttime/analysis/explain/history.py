@@ -28,7 +28,7 @@ _ROUTING_REASONS: Final = {
     schema.QUEUED_OVERBOOKED: "displaced by higher-priority traffic; rerouted",
     schema.QUEUED_EXCHANGE: "exchanged to resolve a storage deadlock; routed",
     schema.QUEUED_ADDITIONAL_HOP: "its class also waited for another next hop; routed",
-    schema.QUEUED_LATE: "no route with capacity meets its deadline; routed by its expiry",
+    schema.QUEUED_LATE: "routing finds no capacity before its deadline; routed by its expiry",
     schema.HELD_NO_ROUTE: "held: routing finds no route within the lifetime",
     schema.HELD_NEIGHBOR_FULL: "held: the next hop's storage is full",
     schema.HELD_DEFERRED: "held: it has a route, which routing uses later",
