@@ -11,16 +11,18 @@ from msgspec.structs import replace
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import FloatArray, IntArray, Plan
 from lighttime.plan.settings import Settings
-from lighttime.protocol.routing.graph import DELAY, build_graph_tables
+from lighttime.protocol.routing.graph import DELAY, index_windows
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.capacity import (
     LOAD_PRECISION,
+    MAX_LOAD,
     Bottleneck,
     CapacityBound,
-    compute_capacity_bound,
+    build_windows_and_vertices,
     list_bottlenecks,
     list_permitted_arcs,
     lower_by_lifetimes,
+    solve_max_flows,
 )
 from lighttime.solvers.expansion import (
     STORAGE_ARC,
@@ -30,6 +32,7 @@ from lighttime.solvers.expansion import (
     group_flows_by_destination,
     limit_by_expiry,
 )
+from lighttime.solvers.greedy_flow import route_greedily
 from lighttime.solvers.path_flow import (
     Demands,
     PathFlow,
@@ -39,6 +42,7 @@ from lighttime.solvers.path_flow import (
 )
 
 _MIN_REDUCTION: Final = 0.002
+_MAX_GREEDY_GAP: Final = 0.001  # of the bound and of its shortfall, which have three digits
 _MAX_LOAD_STEP_COUNT: Final = 8
 _FIRST_LOAD_FACTOR: Final = 1.25  # prices converge slowly at a load that almost fits
 _MAX_WINDOW_DESTINATION_COUNT: Final = 3000
@@ -107,6 +111,12 @@ class _PathProgram:
         )
         return solver.solve_flow(max_row_count)
 
+    def route_greedily(self, load: float, target_size: float = math.inf) -> IntArray | None:
+        sizes = load * self._sizes.astype(np.float64)
+        return route_greedily(
+            self._solved_graph, self._signal_times, self._demands, sizes, target_size
+        )
+
     def _list_priced_resources(self, prices: FloatArray) -> list[Bottleneck]:
         values = prices * self._graph.capacity
         arcs = np.flatnonzero(values >= 1)
@@ -114,6 +124,11 @@ class _PathProgram:
 
     def lower_bytes(self, bound: CapacityBound) -> CapacityBound:
         """Lower `bound` at a load of 1. After a real reduction, name the priced resources."""
+        deliverable = bound.deliverable_bytes
+        tolerance = _MAX_GREEDY_GAP * min(deliverable, bound.offered_bytes - deliverable)
+        if (routable := self.route_greedily(1.0, deliverable - tolerance)) is not None:
+            deliverable = min(deliverable, int(self._sizes[routable].sum()))
+            return replace(bound, deliverable_bytes=deliverable)
         flow = self._solve_flow(1.0, _MAX_ROW_COUNT)
         deliverable = min(bound.deliverable_bytes, int(flow.upper_bound))
         previous = min(bound.deliverable_bytes, self._sizes[np.isfinite(flow.path_costs)].sum())
@@ -125,8 +140,12 @@ class _PathProgram:
 
     def lower_max_load(self, bound: CapacityBound) -> CapacityBound:
         """Lower `bound.max_load` by Newton's method. Below 1, its bottlenecks are kept."""
-        is_overloaded = bound.max_load < 1
+        is_overloaded, greedy_limit = bound.max_load < 1, math.inf
         for step in range(_MAX_LOAD_STEP_COUNT if bound.max_load else 0):
+            if bound.max_load != greedy_limit:
+                greedy_limit = bound.max_load
+                if self.route_greedily(greedy_limit / LOAD_PRECISION) is not None:
+                    break
             load = bound.max_load * (1 / LOAD_PRECISION if step else _FIRST_LOAD_FACTOR)
             flow = self._solve_flow(load, _MAX_ROW_COUNT // _MAX_LOAD_STEP_COUNT)
             if load * flow.max_load < bound.max_load / LOAD_PRECISION:
@@ -150,27 +169,36 @@ class _PathProgram:
         return _PathProgram(self._graph, self._signal_times, self._solved_graph, demands, sizes)
 
 
-def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) -> CapacityBound:
+def compute_path_bound(
+    plan: Plan,
+    settings: Settings,
+    efficiency: float = 1.0,
+    max_load: float = MAX_LOAD,
+    min_confirming_load: float = math.inf,
+) -> CapacityBound:
     """Return the bound and the bottleneck that `check` and reports show.
 
     That is the result of `compute_capacity_bound`, lowered by a linear program or, if the plan is
-    too large for one, by `lower_by_lifetimes`.
+    too large for one, by `lower_by_lifetimes`. Only limits below `max_load` are sought, so 0 bounds
+    the bytes alone. The program is not solved if the limit is proved to be from
+    `min_confirming_load` to 1.
     """
-    bound = compute_capacity_bound(plan, settings, efficiency)
+    windows, flow_vertices = build_windows_and_vertices(plan, settings, efficiency)
+    bound = solve_max_flows(plan, settings, windows, flow_vertices, max_load)
     commodities = group_flows_by_destination(plan)
     flows = [*chain(*commodities)]
     if not bound.deliverable_bytes:
         return bound
-    tables = build_graph_tables(plan, np.ceil(plan.contacts.rate * efficiency).astype(np.int64))
-    windows, delay = tables["windows"], settings.processing_delay
+    delay = settings.processing_delay
     if (
         len(flows) > _MAX_FLOW_COUNT
         or len(commodities) * windows.shape[1] > _MAX_WINDOW_DESTINATION_COUNT
     ):
-        return lower_by_lifetimes(plan, settings, tables, bound)
+        return lower_by_lifetimes(plan, settings, windows, flow_vertices, bound)
     vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
     graph = expand_with_retry_queues(plan, windows, delay, vertices)
     graph = graph.select_arcs(list_permitted_arcs(plan, windows, graph, flows))
+    tables = {"windows": windows} | index_windows(plan, windows)
     windows[DELAY] -= windows[DELAY] % SECOND  # at most the delay of each contact of a window
     search = RouteSearch(tables, delay)
     max_offered_bytes = math.ceil(_FIRST_LOAD_FACTOR * bound.load_factor * bound.offered_bytes)
@@ -181,9 +209,14 @@ def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) 
     arrivals = graph.start + np.append(windows[DELAY], 0)[graph.window]
     demands, sizes = split_traffic(graph.vertices, flows)
     if len(sizes) > _MAX_DEMAND_COUNT:
-        return lower_by_lifetimes(plan, settings, tables, bound)
+        return lower_by_lifetimes(plan, settings, windows, flow_vertices, bound)
     signal_times = limit_by_expiry(signal_times, arrivals, first_expiry)
     program = _PathProgram(graph, signal_times, *_separate_arrivals(plan, graph, demands, sizes))
+    if (
+        min_confirming_load <= bound.max_load <= 1
+        and program.route_greedily(min_confirming_load) is not None
+    ):
+        return bound
     bound = program.lower_max_load(program.lower_bytes(bound))
     while minor_program := program.select_minor_flows():
         program = minor_program

@@ -13,6 +13,7 @@ from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.local.process_lock import is_file_locked
 from lighttime.cluster.manifest import Manifest, get_lock_path, read_manifest
 from lighttime.cluster.placement.layout import Layout
+from lighttime.cluster.placement.witnesses import list_recording_witnesses
 from lighttime.emulator.context import (
     PHASE_CLOSED,
     PHASE_FINISHED,
@@ -126,8 +127,9 @@ def _describe_stall_causes(
 
 
 def _describe_mirror_errors(layout: Layout, statuses: list[HostStatus]) -> list[str]:
+    kind = "witness" if list_recording_witnesses(layout) else "mirror"
     return [
-        f"{layout.describe_node(node)}, whose mirror session keeps failing ({reason})"
+        f"{layout.describe_node(node)}, whose {kind} session keeps failing ({reason})"
         for status in statuses
         for node, reason in status.mirror_errors.items()
     ]
@@ -199,7 +201,9 @@ def build_run_status(
         elif manifest.is_stopping or phase == PHASE_FINISHED:
             state = "stopping"
         else:
-            state = "running" if phase == PHASE_RUNNING else "starting"
+            outdated_hosts = {h for h, item in enumerate(statuses) if item.epoch != layout.epoch}
+            has_mirrors = outdated_hosts.isdisjoint(layout.mirror_hosts)
+            state = "running" if phase == PHASE_RUNNING and has_mirrors else "starting"
     # Only a launcher keeps the snapshot current. A node with no known progress is skipped.
     known_times = [
         node.plan_time
