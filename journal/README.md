@@ -16,6 +16,8 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [block-cost](block-cost.md) | Cost per block and per signal |
 | [bottleneck](bottleneck.md) | One bottleneck, and storage in the bound |
 | [bundle-cost](bundle-cost.md) | Cost per bundle |
+| [catch-up-targets](catch-up-targets.md) | Keeping the evidence that a disk is old |
+| [check-speed](check-speed.md) | The time of `check` |
 | [check](check.md) | `check` at 1,000 nodes |
 | [client-api](client-api.md) | Client API |
 | [comparison-ranking](comparison-ranking.md) | Ranking runs: lateness and chance |

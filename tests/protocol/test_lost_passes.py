@@ -72,7 +72,7 @@ def test_block_is_repaired_if_the_planned_loss_explains_its_gap(loss, size, sett
     assert len(runs[0].select_records(schema.CANCEL)) == len(runs[1].select_records(schema.CANCEL))
 
 
-@pytest.mark.xfail(strict=True, reason="a relay keeps half its store for another class")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/cancelled-blocks-wait-for-full-relay.md")
 def test_two_small_relays_are_filled_after_a_lost_pass():
     contacts = [("b", "e", 15_900, 16_500, 64_000, 60), ("e", "b", 15_900, 16_700, 8000, 60)]
     contacts += [("c", "e", 19_500, 20_100, 64_000, 60), ("e", "c", 19_500, 20_300, 8000, 60)]

@@ -11,7 +11,7 @@ import numpy as np
 from lighttime.plan.model import FloatArray, IntArray
 from lighttime.protocol.numba_kernels import compile_inline_kernel, compile_kernel
 from lighttime.solvers.expansion import TimeExpandedGraph
-from lighttime.solvers.path_flow import Demands, _find_held_rows
+from lighttime.solvers.path_flow import Demands, find_held_rows
 
 _MAX_VISIT_COUNT: Final = 100_000_000  # of arcs and vertices; about 0.4 s of CPU time
 _MAX_PASS_COUNT: Final = 8
@@ -144,7 +144,7 @@ def route_greedily(
 ) -> IntArray | None:
     """Return the demands that have a path if all their `sizes` fit, or `target_size` bytes do."""
     outbound = graph.tail.argsort(kind="stable")
-    arcs = np.array([graph.tail, graph.head, *_find_held_rows(graph, signal_times), outbound])
+    arcs = np.array([graph.tail, graph.head, *find_held_rows(graph, signal_times), outbound])
     indexes = np.arange(len(graph.vertices.keys) + 1)
     offsets = graph.tail[outbound].searchsorted(indexes)
     times = graph.vertices.get_start_times(indexes[:-1])

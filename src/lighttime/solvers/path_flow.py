@@ -137,7 +137,7 @@ class PathFlowSolver:
         self._arc_count = len(graph.tail)
         self._arc_costs = arc_costs
         self._demand_values = demand_values
-        self._held_rows = _find_held_rows(graph, signal_times)
+        self._held_rows = find_held_rows(graph, signal_times)
         is_row = (graph.window != STORAGE_ARC) | (graph.capacity < demand_sizes.sum())
         inbound = graph.head.argsort(kind="stable")
         is_final = np.zeros_like(is_row) if is_final is None else is_final
@@ -271,7 +271,7 @@ class PathFlowSolver:
         return self._sizes / np.maximum.reduceat(overloads[self._rows], self._offsets[:-1])
 
 
-def _find_held_rows(graph: TimeExpandedGraph, signal_times: IntArray) -> IntArray:
+def find_held_rows(graph: TimeExpandedGraph, signal_times: IntArray) -> IntArray:
     """Return, per arc, the (first, end) of the sender's storage arcs before `signal_times`."""
     vertices = graph.vertices
     storage_arcs = np.flatnonzero(graph.window == STORAGE_ARC)
