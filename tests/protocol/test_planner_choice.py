@@ -54,20 +54,7 @@ def test_default_planner_tolerates_lost_passes_as_well_as_quotas():
     assert default_count >= 0.95 * quota_count
 
 
-@pytest.mark.parametrize(
-    "planner",
-    [
-        "none",
-        pytest.param(
-            "auto",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bugs/reservations-reorder-flow.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("planner", ["none", "auto"])
 def test_flow_that_just_fits_its_link_is_delivered(planner):
     flow = make_flow("source", "earth", count=10, size=1_000_000, interval=80, lifetime=300)
     assert count_deliveries(both_ways("source", "earth", 0, 2000, 80_000), flow, planner) == 10

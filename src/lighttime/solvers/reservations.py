@@ -96,6 +96,14 @@ def build_reservation_table(
         if len(planner.reserve_paths(resources, submissions, margins)) == len(submissions):
             return {}
     _reserve_spanning_paths(*best, submissions)
+    if len(best[1]) < len(submissions):
+        # Unreserved submissions are sent after reserved ones, even if only the airtime margin
+        # excluded them. A complete schedule without that margin keeps them in order.
+        submissions.sort(key=lambda item: (-item.priority, planner.due_times[item]))
+        resources = Resources(plan, settings, search.windows, airtime_factor=1)
+        paths = planner.reserve_paths(resources, submissions, None)
+        if len(paths) == len(submissions):
+            best = resources, paths
     return {"reservations": _tabulate_paths(*best)}
 
 

@@ -116,7 +116,13 @@ class Store:
 class Resources:
     """Of parallel windows between two nodes, it uses one at a time."""
 
-    def __init__(self, plan: Plan, settings: Settings, windows: IntArray) -> None:
+    def __init__(
+        self,
+        plan: Plan,
+        settings: Settings,
+        windows: IntArray,
+        airtime_factor: float = _AIRTIME_FACTOR,
+    ) -> None:
         self._settings = settings
         self.stores: list[Store] = []
         for index, node in enumerate(plan.nodes):
@@ -136,7 +142,7 @@ class Resources:
             strict=True,
         ):
             hop = self._windows[sender].setdefault(receiver, [])
-            byte_time = _AIRTIME_FACTOR * BYTE_TIME / rate
+            byte_time = airtime_factor * BYTE_TIME / rate
             latency = delay + settings.processing_delay
             previous_end = hop[-1].end if hop else 0
             if previous_end < end:
