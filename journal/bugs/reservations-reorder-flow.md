@@ -14,6 +14,7 @@
   | 600 with one link, 0 to 5% loss and lifetimes of 1 to 1.4 times the minimum | 251 | 105 | 0 |
   | 1,000 with one to three relays and nearly full passes, without outages | 270 | 9 | 1, by one submission of 13 |
   | `feasible_plans.py`, 4,000 small plans from seed 700,000 | 0 | 0 | 0 |
+  | 1,500 wide plans from that seed | 1 | 0 | 0 |
 
 - **Limit:** A plan that this round cannot reserve completely keeps its partial reservations, which still precede the unreserved submissions.
 - **Not the cause of** [the loss of normal bundles after a lost pass](cancelled-blocks-wait-for-full-relay.md): that plan gets quotas and no reservations.
