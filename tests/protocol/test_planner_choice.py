@@ -12,9 +12,6 @@ def count_deliveries(contacts, flow, planner, **options):
     return run.sum_field(schema.DELIVER)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/late-quota-overfills-relay.md"
-)
 def test_late_quota_does_not_divert_the_backlog_from_a_timely_one():
     contacts = [
         *both_ways("source", "slow", 5400, 6000, 256_000),

@@ -291,6 +291,8 @@ class ClassPlan:
     def _find_route(self, bundle: BundleRange, expiry: int) -> Route | None:
         """Return the route of the next quota, or the cheapest one."""
         while self._quotas:
+            if not self._has_deadlines and not self.allocations:
+                self._promote_timely_quota(expiry)
             route = self._find_quota_route(self._quotas[-1], bundle, expiry)
             if route is None or (self._has_deadlines and route.arrival > expiry):
                 self._quotas.pop()
@@ -300,6 +302,17 @@ class ClassPlan:
                 spare = self.finder.find_route(bundle, expiry)
                 return spare if spare is not None and spare.arrival <= expiry else route
         return self.finder.find_route(bundle, expiry)
+
+    def _promote_timely_quota(self, expiry: int) -> None:
+        """Make the first quota that arrives by `expiry` the next one.
+
+        The late quotas that depart before it remain for the bundles that expire later.
+        """
+        quotas = self._quotas
+        for index in range(len(quotas) - 1, -1, -1):
+            if quotas[index].arrival <= expiry:
+                quotas.append(quotas.pop(index))
+                return
 
     def _find_quota_route(self, quota: Quota, bundle: BundleRange, expiry: int) -> Route | None:
         router, finder = self._router, self.finder
