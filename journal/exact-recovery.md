@@ -342,3 +342,11 @@ Each release started a run, all its processes were killed under load, and the cu
 | 004b2d4, `storage.unreserved` | No: it also exempted data after a restart, which ends the reservation. That is counted again. |
 | 21bfef5, a 300 kB relay replaced by three other sizes | No: 300 kB had fallen from 351 to 269 bundles, below the limit of 280. The new sizes also missed that 298, 302 and 305 kB passed only 56, because no schedule was built. |
 | The refusal limit, fee306c and 8da88bd | Looser by two bundles and by the input buffers, both as documented. dc7cf5e and 6beb76d changed the system, not the limit. |
+
+## Results of the fourth release
+
+On a Halcyon day and `examples/relay`, all of 50 runs of each stage passed (commit d65398d, from seed 952,000).
+All of 220 runs on the six generated workload families, with up to eight faults each, were equal. Their nodes
+continued from a checkpoint 2,196 times. On four VMs, 200 nodes with real payloads kept their digest through two
+power losses and a destroyed host. So did four days of 1,000 nodes with virtual payloads, through a kill, a power loss and a
+destroyed host.

@@ -57,3 +57,8 @@ links have.
 The first version compared one-segment batches on runs with unscripted deaths, and 23 of 400 seeds
 differed. A death drops the frames already emitted and restarts the node at its last event, and both
 depend on batching. The comparison now omits the deaths.
+
+## Results of the fourth release
+
+From `--first 5100000`, none of 10,000 default seeds fails; they have 19.9 million events, 29,571 scripted
+crashes and 32,207 unscripted deaths. Nor does any of 1,000 with `--congested` or 300 with `--clients`.

@@ -311,3 +311,18 @@ All promises held, and no run was repeated. `--hosts` was not run.
 | 26107 | The same with `--daemons 3` | 80 | 16,093 |
 
 All 30 runs of `verification.exact_recovery` on one day of Halcyon, from seed 261,000, were equal.
+
+## Results of the fourth release
+
+All promises held in these runs of the compiled build, one per row.
+
+| Options | Faults | Accepted bundles |
+|---|---|---|
+| One machine | 200 kills and pauses, 7 full disks | 33,221 |
+| `--full-relay` | 80 kills and pauses, 4 full disks | 5,928 |
+| `--scenario` with two small relays and full 16 MB sources, `--rate 400` | 80 kills and pauses, 3 full disks | 13,278 |
+| The same with `--daemons 3` | 80 kills and pauses; 2 full, 3 empty and 3 old disks | 34,393 |
+| `--daemons 3` | 200 kills and pauses; 5 full, 5 empty and 5 old disks | 40,350 |
+| `--daemons 3 --full-relay --damage --no-drain` | 80 kills and pauses, 3 full disks, 13 payload corruptions | 8,875 |
+| `--damage --no-drain` | 80 kills and pauses, 3 full disks, 10 payload corruptions | 8,903, of which 64 were reported corrupt |
+| `--hosts`, three virtual machines, an earlier build | Two power losses of all hosts and one of a single host; a partition | 13,128 |

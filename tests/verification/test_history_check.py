@@ -80,6 +80,7 @@ def find_broken_promises(replacements, **options):
         remove_bytes(90, 100),
         {DELIVERY: [EXTRACTION], REREAD: []},
         {REPORT: [records.ExtractedReport("id:1")]},
+        {CONTENTION: [records.Interrupted("NodeUnreachableError('node a')", 1.0)]},
     ],
 )
 def test_valid_history_passes(replacements):
@@ -134,6 +135,7 @@ def test_valid_history_passes(replacements):
         ),
         ("refusal", {REFUSAL: [replace(REFUSAL, error="KeyConflictError")]}),
         ("exclusivity", {CONTENTION: [records.Contended(MAX_CONTENDED_REQUESTS)]}),
+        ("witness", {CONTENTION: [records.Interrupted("RolledBackError('node a')", 1.0)]}),
         ("numbering", change_delivery(number=2)),
         ("numbering", {REREAD: [REREAD, REREAD]}),
         ("numbering", {REREAD: [replace(REREAD, delivery_time=140.0)]}),

@@ -40,6 +40,8 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     hosts = parser.add_mutually_exclusive_group()
     hosts.add_argument("--daemons", type=int, default=0, help="number of loopback daemons")
     hosts.add_argument("--hosts", type=parse_path, help="hosts file; inject the faults yourself")
+    add_option("--voter-only", action="store_true", help="the last daemon only votes")
+    add_option("--no-mirror", action="store_true", help="stores have witnesses, and no mirrors")
     add_option("--damage", action="store_true", help="damage payloads instead of replacing disks")
     add_option("--duration", type=float, default=300, help="wall seconds of load with --hosts")
     add_option("--no-drain", action="store_true", help="stop under load, and extract the rest")
@@ -52,7 +54,10 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     add_option("--rate", type=float, default=100, help="submissions per second and submitter")
     add_option("--disk-size", type=parse_size, default="1GB", help="per host; 0 mounts no disk")
     add_option("--drain-timeout", type=float, default=180, help="wall seconds after the faults")
-    return parser.parse_args(arguments)
+    options = parser.parse_args(arguments)
+    if (options.voter_only or options.no_mirror) and options.daemons < 2:
+        parser.error("--voter-only and --no-mirror need --daemons 2 or more")
+    return options
 
 
 def _apply_load(system: System, injector: FaultInjector, options: argparse.Namespace) -> None:
@@ -111,6 +116,7 @@ def run_check(options: argparse.Namespace) -> dict:
             violations.append(Violation("client-alive", str(error)))
             system.abort_clients()
             injector.finish_repairs()
+        violations += injector.host_faults.violations
         exit_status = system.stop_run()
         history = {}
         if options.no_drain:

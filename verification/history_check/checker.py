@@ -179,6 +179,8 @@ class HistoryChecker:
                     yield Violation("idempotency", f"expected KeyConflictError: {event}")
                 case records.Contended() if event.success_count >= MAX_CONTENDED_REQUESTS:
                     yield Violation("exclusivity", f"{endpoint} served two receivers: {event}")
+                case records.Interrupted() if event.error.startswith("RolledBackError"):
+                    yield Violation("witness", f"{endpoint} was told of a rollback: {event}")
                 case records.Saved():
                     self._deliveries[event.label].append((endpoint, event))
                 case records.Extracted():

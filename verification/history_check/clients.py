@@ -133,6 +133,7 @@ class RecordingSubmitter:
                 else records.Failed(item.label, type(reply).__name__, str(reply), *times)
                 for item, reply in zip(batch, results, strict=True)
             ]
+            + [records.Witnessed(r.store_version) for r in results if isinstance(r, Receipt)][-1:]
         )
 
     def _reuse_key(self, attempt: records.Attempted) -> None:
@@ -251,9 +252,22 @@ def receive_items(config: ClientConfig, client: Client, log: records.EventLog) -
                     log.append_events(*map(_describe_item, items := more))
                 log.append_events(records.Acknowledging(items[-1].number))
                 receiver.acknowledge(items[-1])
-                log.append_events(records.Acknowledged(items[-1].number))
+                log.append_events(
+                    records.Acknowledged(items[-1].number),
+                    records.Witnessed(receiver.get_store_version()),
+                )
                 if random.random() < CONTENTION_PROBABILITY:
                     log.append_events(contend_for_endpoint(receiver, open_receiver))
+
+
+def present_store_version(config: ClientConfig, client: Client, log: records.EventLog) -> None:
+    """Present the last store version of the client's previous process to its node."""
+    events = [event for event in log.recovered_events if isinstance(event, records.Witnessed)]
+    errors = ErrorRecorder(log, config.outage_timeout)
+    while events:
+        with errors.suppress_errors(ClientError):
+            client.verify_stores([events[-1].store_version])
+            return
 
 
 def run_client(config: ClientConfig) -> None:
@@ -262,6 +276,7 @@ def run_client(config: ClientConfig) -> None:
         contextlib.suppress(RunEndedError),
         Client(config.run_directory, timeout=REQUEST_TIMEOUT_S) as client,
     ):
+        present_store_version(config, client, log)
         if config.role == "submit":
             submitter_type = ExternalSubmitter if config.route.tcpcl_ports else RecordingSubmitter
             submitter_type(config, client, log).submit_until_stop()

@@ -2,8 +2,10 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import shutil
+import struct
 import subprocess
 import threading
 import time
@@ -13,6 +15,8 @@ from pathlib import Path
 MAX_HEADROOM_SIZE = 64 << 20  # stores keep this much, or a sixteenth of a disk, for their logs
 MAX_ALLOCATION_SIZE = 1 << 20  # for one submission
 SAMPLE_INTERVAL_S = 0.05
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 Interval = tuple[float, float]  # of monotonic time
 
@@ -42,6 +46,12 @@ def monitor_disk(directory: Path) -> Iterator[list[Interval]]:
         thread.join()
 
 
+def _mount_image(mount_point: Path) -> None:
+    """The long commit interval leaves it to the product to sync its metadata."""
+    image_path = mount_point.with_suffix(".img")
+    subprocess.run(["mount", "-o", "loop,commit=300", image_path, mount_point], check=True)
+
+
 @contextlib.contextmanager
 def mount_disk(mount_point: Path, size: int) -> Iterator[None]:
     """Mount a new file system of `size` bytes; on exit, discard it with its content."""
@@ -51,9 +61,29 @@ def mount_disk(mount_point: Path, size: int) -> Iterator[None]:
             image.truncate(size)
         cleanup.callback(image_path.unlink)
         subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", image_path], check=True)
-        subprocess.run(["mount", "-o", "loop", image_path, mount_point], check=True)
+        _mount_image(mount_point)
         cleanup.callback(subprocess.run, ["umount", "--lazy", mount_point], check=True)
         yield
+
+
+def shut_down_disk(mount_point: Path) -> None:
+    """End all writes, so that `remount_disk` loses the page cache and the uncommitted journal."""
+    assert mount_point.is_mount(), f"{mount_point} is not a mount point"
+    assert mount_point.with_suffix(".img").is_file(), f"{mount_point} is not from `mount_disk`"
+    descriptor = os.open(mount_point, os.O_RDONLY)
+    try:
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+    finally:
+        os.close(descriptor)
+
+
+def remount_disk(mount_point: Path) -> None:
+    """Mount a copy of the image, since another mount namespace may keep the old one mounted."""
+    image_path, copy_path = mount_point.with_suffix(".img"), mount_point.with_suffix(".copy")
+    subprocess.run(["cp", "--sparse=always", image_path, copy_path], check=True)
+    copy_path.replace(image_path)
+    subprocess.run(["umount", "--lazy", mount_point], check=True)
+    _mount_image(mount_point)
 
 
 def fill_disk(mount_point: Path) -> Path:

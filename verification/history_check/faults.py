@@ -3,9 +3,7 @@
 import contextlib
 import os
 import sched
-import shutil
 import signal
-import subprocess
 import time
 from argparse import Namespace
 from collections import Counter
@@ -16,6 +14,7 @@ from typing import TextIO
 
 from lighttime.emulator.context import PHASE_RUNNING
 from verification.history_check.disks import fill_disk
+from verification.history_check.host_faults import HostFaults
 from verification.history_check.service import Service
 from verification.history_check.system import System
 
@@ -23,7 +22,7 @@ DAMAGE_INTERVAL = 100_000
 MAX_DOWNTIME_S = 1.0
 RESTART_TIMEOUT_S = 2.0
 # A restart loses segments, and a later bundle may arrive before their retransmission.
-NODE_RESTART_FAULTS = ("kill node", "kill recovering node", "kill host", "empty disk", "old disk")
+NODE_RESTART_FAULTS = ("kill node", "kill recovering node", "kill host")
 
 
 def _send_signal(pid: int | None, signal_number: int) -> bool:
@@ -48,6 +47,7 @@ class FaultInjector:
         self._repairs = sched.scheduler()
         self._target = ""  # of the current fault, for `log`
         self.counts: Counter[str] = Counter()
+        self.host_faults = HostFaults(system, self._random)
 
     def inject_faults(self, signal_count: int) -> None:
         """Inject shuffled rounds of faults until `signal_count` kills and pauses."""
@@ -81,9 +81,9 @@ class FaultInjector:
             services.append(("daemon", system.daemons))
         if self._options.damage:
             faults += [("damaged payload", self._damage_payloads)] * 4
-        elif len(system.daemons) > 1:
-            faults.append(("empty disk", partial(self._replace_disk, is_restored=False)))
-            faults.append(("old disk", partial(self._replace_disk, is_restored=True)))
+        elif not self._options.full_relay:
+            for name, indexes, inject_fault in self.host_faults.list_faults():
+                faults.append((name, partial(self._inject_host_fault, indexes, inject_fault)))
         if system.disks:
             faults.append(("full disk", self._fill_disk))
         for name, choose_pid in supervised:
@@ -176,14 +176,24 @@ class FaultInjector:
         _, phase = read_process()
         return _send_signal(pid, signal.SIGKILL) and phase < PHASE_RUNNING
 
-    def _kill_host(self, index: int | None = None) -> bool:
+    def _kill_host(self) -> bool:
         """Kill all of a host's processes and erase their shared memory."""
         system = self._system
-        index = self._choose_host_index() if index is None else index
+        index = self._choose_host_index()
         if not self._kill_service([system.daemons[index] if system.daemons else system.launcher]):
             return False
         system.get_host(index).kill_processes()
         return True
+
+    def _inject_host_fault(self, indexes: list[int], inject_fault: Callable[[int], bool]) -> bool:
+        """A store has one mirror, so all nodes must be running before and after."""
+        self._repairs.run()
+        self._system.wait_until_running()
+        index = self._random.choice(indexes)
+        self._target = f"host {index}"
+        has_target = inject_fault(index)
+        self.host_faults.wait_for_recovery()
+        return has_target
 
     def _fill_disk(self) -> bool:
         filler_path = fill_disk(self._system.disks[self._choose_host_index()])
@@ -206,31 +216,3 @@ class FaultInjector:
                 os.pwrite(file.fileno(), b"\xa5", offset)
             return True
         return False
-
-    def _replace_disk(self, *, is_restored: bool) -> bool:
-        """Restart a host with an earlier copy of its directory, or an empty one.
-
-        A store has one mirror, so all nodes must be running before and after.
-        """
-        system = self._system
-        index = self._choose_host_index()
-        directory = system.daemon_directories[index]
-        backup = system.run_directory.with_name("backup")
-        self._repair_all()
-        if is_restored:
-            # Files change and vanish during the copy, as they do during a real backup.
-            subprocess.run(["cp", "-a", directory, backup], stderr=subprocess.DEVNULL)
-            self._run_repairs(3)
-        self._kill_host(index)
-        system.testbed.scan_logs()
-        shutil.rmtree(directory)
-        if is_restored:
-            subprocess.run(["mv", backup, directory], check=True)
-        self._repairs.run()
-        self._kill_service([system.launcher])
-        self._repair_all()
-        return True
-
-    def _repair_all(self) -> None:
-        self._repairs.run()
-        self._system.wait_until_running()

@@ -34,6 +34,12 @@ class Accepted(_Event):
     is_duplicate: bool
 
 
+class Witnessed(_Event):
+    """The latest store version that the client has seen. Its next process presents it."""
+
+    store_version: str
+
+
 class Failed(_Event):
     label: str
     error: str  # the exception's class name, or the reason of a TCPCL refusal
@@ -134,6 +140,7 @@ class Transferred(_Event):
 Event = (
     Attempted
     | Accepted
+    | Witnessed
     | Failed
     | Interrupted
     | KeyReused

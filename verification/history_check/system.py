@@ -7,8 +7,9 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from argparse import Namespace
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from random import Random
 
@@ -17,10 +18,11 @@ import msgspec
 from lighttime.cluster.launch.status import get_run_status
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import read_manifest
+from lighttime.cluster.placement.layout import Layout
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.scenario.writer import format_scenario, write_files
-from tests.support.cluster import Daemon, Testbed, wait_until
+from tests.support.cluster import Testbed, wait_until
 from verification.history_check import records
 from verification.history_check.clients import ClientConfig
 from verification.history_check.disks import Interval, monitor_disk, mount_disk
@@ -67,13 +69,16 @@ class System(contextlib.ExitStack):
         self.stop_path = options.out / "stop-submitting"
         self.run_directory = options.out / "run"
         self.keeps_stores = True  # as evidence, until the check has passed
-        self.allows_corruption = options.damage and options.daemons < 2  # no store has a mirror
+        self.has_mirrors = options.daemons - options.voter_only > 1 and not options.no_mirror
+        self.allows_corruption = options.damage and not self.has_mirrors
         self.disks: list[Path] = []
         self.daemons: list[Service] = []
         self.daemon_directories: list[Path] = []
         self.clients: dict[ClientConfig, Service] = {}
         self._watchdogs: dict[ClientConfig, Watchdog] = {}
-        self._full_intervals: list[list[Interval]] = []  # by host
+        self._full_intervals: list[list[Interval]] = []  # by disk
+        self._ports: list[int] = []  # by daemon
+        self._layouts: list[tuple[float, Layout]] = []  # with the time at which each was running
 
     def start_run(self) -> None:
         options = self._options
@@ -86,10 +91,10 @@ class System(contextlib.ExitStack):
         disk_count = 0 if options.hosts else options.daemons or 1
         directories = [self._create_disk(index) for index in range(disk_count)]
         self.callback(self._save_run_files)
-        testbed = self.testbed = self.enter_context(Testbed(self._directory))
+        self.testbed = self.enter_context(Testbed(self._directory))
         arguments = ["--speed", options.speed, "--seed", options.seed, "--payload", options.payload]
         if options.hosts or options.daemons:
-            arguments += ["--hosts", options.hosts or self._start_daemons(testbed, directories)]
+            arguments += ["--hosts", options.hosts or self._start_daemons(directories)]
         else:
             self.run_directory = directories[0] / "run"
         plan = load_scenario(scenario_path).plan
@@ -101,12 +106,12 @@ class System(contextlib.ExitStack):
             routes.append(external_route)
             arguments += listener_arguments
         arguments += ["--no-preflight", "--out", self.run_directory]
-        self.launcher = self._start_service(
-            "launcher", "lighttime", "run", scenario_path, *arguments
-        )
+        self.launcher = self.start_command("launcher", "run", scenario_path, *arguments)
         self.launcher.arguments = ("lighttime", "resume", self.run_directory)
         self.wait_until_running()
-        self.run_config = load_run_config(self.run_directory / "input")
+        # Its arrays are mapped, so they must not be on a disk that loses power.
+        input_path = shutil.copytree(self.run_directory / "input", self._directory / "input")
+        self.run_config = load_run_config(input_path)
         for route in routes:
             self._start_clients(route)
         wait_until(self._have_submitters_started, "every submitter has made an attempt")
@@ -125,6 +130,29 @@ class System(contextlib.ExitStack):
             return get_run_status(self.run_directory).state == "running"
 
         wait_until(is_running, "all nodes are running")
+        self._layouts.append((time.monotonic(), read_manifest(self.run_directory).layout))
+
+    def get_layout(self) -> Layout:
+        """Return the layout as of the last `wait_until_running`."""
+        return self._layouts[-1][1]
+
+    def write_hosts_file(self, indexes: Iterable[int]) -> Path:
+        """Return a hosts file that lists the daemons with `indexes`."""
+        options, indexes = self._options, sorted(indexes)
+        lines = [f'key_file = "{self.testbed.key_file.name}"']
+        lines += ["mirror = false"] * options.no_mirror
+        for index in indexes:
+            is_voter_only = options.voter_only and index == options.daemons - 1
+            lines += ["[[hosts]]", f'name = "{self.daemon_directories[index].name}"']
+            lines += ['address = "127.0.0.1"', f"port = {self._ports[index]}"]
+            lines.append("voter_only = true" if is_voter_only else "weight = 1")
+        path = self._directory / f"hosts-{'-'.join(map(str, indexes))}.toml"
+        path.write_text("\n".join(lines) + "\n")
+        return path
+
+    def get_daemon_index(self, layout: Layout, host: int) -> int:
+        names = [directory.name for directory in self.daemon_directories]
+        return names.index(layout.get_host_name(host)) if names else 0
 
     def get_host(self, index: int) -> LocalHost:
         run_id = read_manifest(self.run_directory).layout.run_id
@@ -165,19 +193,21 @@ class System(contextlib.ExitStack):
         """Return when `node` may regard its disk or its mirror's as full; None if unobserved."""
         if not self._full_intervals:
             return None
-        layout = read_manifest(self.run_directory).layout
-        delays = [(layout.node_hosts[node], LOCAL_DISK_DELAY_S)]
-        if layout.mirror_hosts:
-            delays.append((layout.mirror_hosts[node], MIRROR_DISK_DELAY_S))
-        return [
-            (start, end + delay)
-            for host, delay in delays
-            for start, end in self._full_intervals[host]
-        ]
+        intervals = []
+        end_times = [start_time for start_time, _ in self._layouts[1:]] + [math.inf]
+        for (start_time, layout), end_time in zip(self._layouts, end_times, strict=True):
+            delays = (LOCAL_DISK_DELAY_S, MIRROR_DISK_DELAY_S)
+            for host, delay in zip(layout.get_replica_hosts(node), delays, strict=False):
+                intervals += [
+                    (start, end + delay)
+                    for start, end in self._full_intervals[self.get_daemon_index(layout, host)]
+                    if start_time <= end and start <= end_time
+                ]
+        return intervals
 
     def stop_run(self) -> int:
         """Return the exit status of `lighttime stop`, which is 0 if the audit passes."""
-        stop = self._start_service("stop", "lighttime", "stop", self.run_directory)
+        stop = self.start_command("stop", "stop", self.run_directory)
         return stop.process.wait(self._options.drain_timeout)
 
     def finish_clients(self) -> None:
@@ -191,7 +221,7 @@ class System(contextlib.ExitStack):
     def extract_bundles(self) -> list[records.Event]:
         """Run `lighttime extract`, and return what it saved and printed."""
         arguments = ("extract", self.run_directory, "--out", self._directory / "extracted")
-        service = self._start_service("extract", "lighttime", *arguments)
+        service = self.start_command("extract", *arguments)
         service.process.wait(self._options.drain_timeout)
         output = service.log_path.read_text()
         events = [
@@ -236,21 +266,24 @@ class System(contextlib.ExitStack):
         for disk in self.disks:
             shutil.copytree(disk, self._directory, ignore=ignore, dirs_exist_ok=True)
 
+    def start_command(self, log_name: str, *arguments: object) -> Service:
+        return self._start_service(log_name, "lighttime", *arguments)
+
     def _start_service(self, name: str, *arguments: object) -> Service:
         service = Service(self._directory / "logs" / f"{name}.txt", *arguments)
         self.callback(service.kill_process)
         return service
 
-    def _start_daemons(self, testbed: Testbed, disks: list[Path]) -> Path:
-        entries = []
+    def _start_daemons(self, disks: list[Path]) -> Path:
+        key_file = self.testbed.key_file
         for index, disk in enumerate(disks):
             directory, port = disk / f"host{index}", next(self._free_ports)
-            options = ("--port", port, "--directory", directory, "--key-file", testbed.key_file)
-            self.daemons.append(self._start_service(directory.name, "lighttime", "host", *options))
+            options = ("--port", port, "--directory", directory, "--key-file", key_file)
+            self.daemons.append(self.start_command(directory.name, "host", *options))
             self.daemon_directories.append(directory)
-            entries.append(Daemon(None, directory, port))
+            self._ports.append(port)
             wait_until(self.daemons[-1].log_path.read_text, f"{directory.name} listens")
-        return testbed.write_hosts_file(entries)
+        return self.write_hosts_file(range(len(disks)))
 
     def _start_clients(self, route: Route) -> None:
         options = self._options
