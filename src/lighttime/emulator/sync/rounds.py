@@ -32,7 +32,6 @@ class Round(msgspec.Struct, array_like=True, tag=0):
     frame_times: bytes = b""
     # The host's nodes may have to repeat events whose frames other nodes have processed.
     is_behind: bool = False
-    synced_times: bytes = b""  # of the host's nodes, if the run has an unpaced part
 
 
 class Rounds:
