@@ -218,3 +218,10 @@ def test_promises_hold_through_kills_and_pauses(tmp_path):
     result = run_check(parse_options([*arguments, str(tmp_path / "check")]))
     assert result["violations"] == []
     assert sum(result["faults"].values()) == 12
+
+
+def test_promises_hold_while_an_omitted_host_runs(tmp_path):
+    arguments = "--daemons 2 --seed 70 --faults 1 --routes 2 --rate 30 --disk-size 0"
+    result = run_check(parse_options([*arguments.split(), "--out", str(tmp_path / "check")]))
+    assert result["violations"] == []
+    assert result["faults"]["omitted host"] == 1
