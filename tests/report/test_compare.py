@@ -146,7 +146,8 @@ def create_lossy_run(directory, seed, *settings):
 
 
 def test_runs_that_differ_by_chance_are_not_ranked(tmp_path):
-    runs = [create_lossy_run(tmp_path / str(seed), seed) for seed in range(4)]
+    setting = "routing.algorithm=sabr"  # `balanced` repeats the blocks, and none is late
+    runs = [create_lossy_run(tmp_path / str(seed), seed, setting) for seed in range(4)]
     runs.sort(key=lambda run: run.summary.late_count)
     assert runs[0].summary.late_count < runs[-1].summary.late_count
     comparison = Comparison([runs[0], runs[-1]])
@@ -176,7 +177,8 @@ def test_only_a_difference_that_replays_confirm_is_ranked(tmp_path):
 
 def test_tie_on_one_seed_is_not_stated_as_equality(tmp_path):
     settings = {"short": "timers.margin=10s", "long": "timers.margin=10.1s"}
-    runs = [create_lossy_run(tmp_path / name, 0, text) for name, text in settings.items()]
+    router = "routing.algorithm=sabr"  # `balanced` repeats the blocks, and none is late
+    runs = [create_lossy_run(tmp_path / name, 0, router, text) for name, text in settings.items()]
     ranking = Comparison(runs).format_ranking()
     assert ranking.startswith("No run is clearly better.") and "One seed cannot" in ranking
 

@@ -31,6 +31,7 @@ _REPAIR_LATENCIES: Final = 4
 _HOP_MARGIN: Final = 4 * SECOND
 _MIN_RISK_GAIN: Final = 4  # a detour must have 1/n of the risk
 _MIN_LOSS_COUNT: Final = 0.2  # of a bundle's segments, from which it is expected to need a repair
+_MAX_RESIDUAL: Final = 0.01  # of those segments, that one repair is expected to leave missing
 # After an outage, bundles return if that saves this time or 1/n of their remaining lifetime.
 _MIN_RETURN_GAIN: Final = 2 * HOUR
 _RETURN_GAIN_DIVISOR: Final = 8
@@ -50,7 +51,8 @@ class RouteFinder:
         self.now = now
         self.destination = holding.destination
         self.priority = holding.priority
-        self.search = router.search if holding.priority == EXPEDITED else router.spare_search
+        is_urgent = holding.priority == EXPEDITED or head.lead_time > 0
+        self.search = router.search if is_urgent else router.spare_search
         self.cost_index = 1 if holding.priority == EXPEDITED else 0
         self.basis = BASIS_CHEAPEST  # the reason for the latest route
         self.search_count = 0  # from this node
@@ -58,6 +60,9 @@ class RouteFinder:
         self.avoided_nodes: list[int] = []  # the receivers of those outages
         # By next hop: the first route that lacked only relay storage.
         self.full_relay_routes: dict[int, Route] = {}
+        self.has_deadlines = False  # each `expiry` argument is a deadline; set by `ClassPlan`
+        # With deadlines: the windows that it avoids because their bundles could expire.
+        self.unsafe_windows: list[int] = []
         self.forbidden = router.policies.get_bundle_restrictions(holding.header) or {}
         self.ready_times = self.forbidden.copy()
         self._link_mask = holding.link_mask
@@ -92,8 +97,8 @@ class RouteFinder:
                 del self.ready_times[key]
             self._avoided_keys = []
             route = self._find_cheapest(bundle, expiry)
-        if route is not None and route.arrival <= expiry and self._is_cautious:
-            return self._avoid_risk(route, bundle, expiry)
+        if route is not None and route.arrival <= expiry:
+            return self._avoid_risks(route, bundle, expiry)
         return route
 
     def reuse_route(self, previous: Route, bundle: BundleRange) -> Route | None:
@@ -102,7 +107,7 @@ class RouteFinder:
         `previous` was the cheapest route. Time and backlog make no route cheaper, so it stays
         within a hop cost of the cheapest while its own arrival slips by at most that much.
         """
-        router, hop_cost, expiry = self.router, self.get_hop_cost(), bundle.expiry
+        router, hop_cost, expiry = self.router, self.get_hop_cost(), bundle.get_due_time()
         if 2 * bundle.encoded_size < previous.size or not previous.can_carry(bundle):
             return None
         route = Route(router.search, router.node, [hop.window for hop in previous.hops])
@@ -114,17 +119,17 @@ class RouteFinder:
         if route.arrival > latest_arrival or self.add_outages(route, {}):
             self._add_later_windows(route, expiry)
             return None
-        return self._avoid_risk(route, bundle, expiry)
+        return self._avoid_risks(route, bundle, expiry)
 
     def allow_return(self, bundle: BundleRange, route: Route | None) -> Route | None:
         """Return `route` or, after an outage, a much earlier one through `visited`."""
         if self._visited < 0 or not self.avoided_nodes:
             return route
         key = get_node_key(self._visited)
-        remaining_time = min(bundle.expiry, self.router.plan_end) - self.now
+        remaining_time = min(bundle.get_due_time(), self.router.plan_end) - self.now
         gain = min(_MIN_RETURN_GAIN, remaining_time // _RETURN_GAIN_DIVISOR)
         del self.ready_times[key]
-        other = self._find_cheapest(bundle, bundle.expiry)
+        other = self._find_cheapest(bundle, bundle.get_due_time())
         if other is not None and (route is None or other.arrival + gain < route.arrival):
             self.basis = BASIS_NEIGHBOR_SILENT
             return other
@@ -182,13 +187,15 @@ class RouteFinder:
         if receiver not in self.avoided_nodes:
             self.avoided_nodes.append(receiver)
 
-    def find_unloaded_route(self, bundle: BundleRange, may_return: bool) -> Route | None:
-        """Return a route on which `bundle` is timely if nothing delays it, or else the earliest.
+    def find_unloaded_route(
+        self, bundle: BundleRange, expiry: int, may_return: bool
+    ) -> Route | None:
+        """Return a route that arrives by `expiry` if nothing delays `bundle`, or else the earliest.
 
         It avoids outages and `visited` if it can. If not, it prefers to return if `may_return`.
         """
-        earliest = self._search_unloaded(bundle, self.forbidden)
-        if earliest is None or earliest.arrival > bundle.expiry:
+        earliest = self._search_unloaded(bundle, expiry, self.forbidden)
+        if earliest is None or earliest.arrival > expiry:
             return earliest
         unvisited = self.forbidden | {get_node_key(self._visited): NEVER}
         options = [(unvisited, True), (self.forbidden, True), (unvisited, False)]
@@ -196,10 +203,10 @@ class RouteFinder:
             ready_times = restrictions.copy()
             route: Route | None = earliest
             if restrictions is unvisited and earliest.visits_node(self._visited):
-                route = self._search_unloaded(bundle, ready_times)
+                route = self._search_unloaded(bundle, expiry, ready_times)
             while route is not None and avoids_outages and self.add_outages(route, ready_times):
-                route = self._search_unloaded(bundle, ready_times)
-            if route is not None and route.arrival <= bundle.expiry:
+                route = self._search_unloaded(bundle, expiry, ready_times)
+            if route is not None and route.arrival <= expiry:
                 return route
         return earliest
 
@@ -244,12 +251,14 @@ class RouteFinder:
             deadline,
         )
 
-    def _search_unloaded(self, bundle: BundleRange, ready_times: dict[int, int]) -> Route | None:
+    def _search_unloaded(
+        self, bundle: BundleRange, expiry: int, ready_times: dict[int, int]
+    ) -> Route | None:
         router = self.router
         arrival, windows = self._search_route(
             router.search, bundle, ready_times, router.hop_costs[1], self._deadline
         )
-        if bundle.expiry < arrival < NEVER:
+        if expiry < arrival < NEVER:
             _, windows = self._search_route(
                 router.search, bundle, ready_times, MIN_HOP_COST, arrival
             )
@@ -316,11 +325,30 @@ class RouteFinder:
                 self.ready_times[window] = time
                 window += 1
 
-    def _avoid_risk(self, route: Route, bundle: BundleRange, expiry: int) -> Route:
-        """Exclude fragile windows one at a time, and return the route with the least risk."""
-        risk, window = self._measure_risk(route, bundle, expiry)
+    def _avoid_risks(self, route: Route, bundle: BundleRange, expiry: int) -> Route:
+        """Return `route` or a safer one. That may miss a deadline, as delivery takes precedence."""
+        if self.has_deadlines:
+            count = len(self._avoided_keys)
+            route, risk = self._avoid_risk(route, bundle, expiry, bundle.lead_time)
+            self.unsafe_windows += self._avoided_keys[count:]
+            self._avoided_keys = self._avoided_keys[:count]
+            if risk or route.arrival > expiry:
+                return route
+        if self._is_cautious:
+            route, risk = self._avoid_risk(route, bundle, expiry, 0)
+            self._is_cautious = risk == 0
+        return route
+
+    def _avoid_risk(
+        self, route: Route, bundle: BundleRange, expiry: int, lead_time: int
+    ) -> tuple[Route, float]:
+        """Exclude fragile windows one at a time, and return the route with the least risk.
+
+        The risk is that of arriving over `lead_time` after `expiry`.
+        """
+        risk, window = self._measure_risk(route, bundle, expiry, lead_time)
         if window < 0:
-            return route
+            return route, 0.0
         state = self.ready_times.copy(), self._avoided_keys.copy(), self.cost_index, self.basis
         for _ in range(_MAX_FRAGILE_COUNT):
             self.ready_times[window] = NEVER
@@ -328,10 +356,14 @@ class RouteFinder:
             detour = self._find_cheapest(bundle, expiry)
             if (
                 detour is None
-                or detour.arrival + detour.compute_airtime(bundle.encoded_size) > expiry
+                or detour.arrival + detour.compute_airtime(bundle.encoded_size) > expiry + lead_time
             ):
                 break
-            detour_risk, window = self._measure_risk(detour, bundle, expiry)
+            detour_risk, window = self._measure_risk(detour, bundle, expiry, lead_time)
+            if self.has_deadlines and not lead_time:
+                unsafe_window = self._measure_risk(detour, bundle, expiry, bundle.lead_time)[1]
+                if unsafe_window >= 0:
+                    detour_risk, window = risk, unsafe_window
             if _MIN_RISK_GAIN * detour_risk < risk:
                 route, risk = detour, detour_risk
                 state = (
@@ -343,15 +375,18 @@ class RouteFinder:
             if window < 0:
                 break
         self.ready_times, self._avoided_keys, self.cost_index, self.basis = state
-        self._is_cautious = risk == 0
-        return route
+        return route, risk
 
-    def _measure_risk(self, route: Route, bundle: BundleRange, expiry: int) -> tuple[float, int]:
+    def _measure_risk(
+        self, route: Route, bundle: BundleRange, expiry: int, lead_time: int
+    ) -> tuple[float, int]:
         """Return the worst window that a late bundle would miss, with no timely route after it.
 
         Its risk is the time that the bundle may need there, over the time that it has. Without such
-        a window, the result is (0, -1).
+        a window, the result is (0, -1). With a `lead_time`, routes are timely for that much longer,
+        and small contacts do not count: they only delay a bundle.
         """
+        expiry += lead_time
         holding, router = bundle.holding, self.router
         size = max(bundle.encoded_size, holding.total_length)
         late_time, sender = self.now, router.node
@@ -365,7 +400,7 @@ class RouteFinder:
                 late_time = hop.end
                 if hop_risk > risk and not self._has_fallback(hop, bundle, size, expiry):
                     risk, window = hop_risk, hop.window
-            if sender != router.node:
+            if sender != router.node and not lead_time:
                 hop_risk = 2 * hop.compute_flow_time(size) / (hop.get_pass_end() - hop.ready_time)
                 if hop_risk > max(1.0, risk):
                     risk, window = hop_risk, hop.window
@@ -378,7 +413,7 @@ class RouteFinder:
     def _has_fallback(self, hop: RouteHop, bundle: BundleRange, size: int, expiry: int) -> bool:
         """Return whether `size` bytes that miss `hop` still arrive by `expiry`."""
         router = self.router
-        time = self._find_fallback_time(hop, bundle.encoded_size)
+        time = self._find_fallback_time(hop, bundle.encoded_size, expiry)
         deadline = min(expiry, router.plan_end)
         key = hop.sender, time, self.destination, router.policies.get_index(bundle.holding.header)
         known_size, arrival = router.fallbacks.get(key, (0, NEVER))
@@ -388,7 +423,7 @@ class RouteFinder:
                 router.add_fallback(self.now, key, size, arrival)
         return arrival < NEVER
 
-    def _find_fallback_time(self, hop: RouteHop, size: int) -> int:
+    def _find_fallback_time(self, hop: RouteHop, size: int, expiry: int) -> int:
         """Return when a bundle that has missed `hop` is routed again.
 
         On a long-delay link, one that lacks segments first waits for a repair in the next window.
@@ -401,4 +436,9 @@ class RouteFinder:
             return hop.end
         if index == router.search.links.item(WINDOW_OFFSET, windows.item(LINK, hop.window) + 1):
             return hop.end
-        return windows.item(END, index)
+        end: int = windows.item(END, index)
+        # A detour may cost the deadline, so that window counts as a route if one repair suffices.
+        residual_count = loss_count * router.losses.item(hop.first_row)
+        if self.has_deadlines and residual_count < _MAX_RESIDUAL and end + hop.latency <= expiry:
+            return min(end, windows.item(START, index) + _REPAIR_LATENCIES * hop.latency)
+        return end
