@@ -12,6 +12,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from lighttime.plan.file_system import sync_path
+
 MAX_HEADROOM_SIZE = 64 << 20  # stores keep this much, or a sixteenth of a disk, for their logs
 MAX_ALLOCATION_SIZE = 1 << 20  # for one submission
 SAMPLE_INTERVAL_S = 0.05
@@ -100,3 +102,9 @@ def fill_disk(mount_point: Path) -> Path:
                     raise
                 chunk_size //= 2
     return path
+
+
+def remove_filler(path: Path) -> None:
+    """Undo `fill_disk` durably, so that a power loss does not fill the disk again."""
+    path.unlink(missing_ok=True)
+    sync_path(path.parent)

@@ -13,7 +13,7 @@ from random import Random
 from typing import TextIO
 
 from lighttime.emulator.context import PHASE_RUNNING
-from verification.history_check.disks import fill_disk
+from verification.history_check.disks import fill_disk, remove_filler
 from verification.history_check.host_faults import HostFaults
 from verification.history_check.service import Service
 from verification.history_check.system import System
@@ -197,9 +197,7 @@ class FaultInjector:
 
     def _fill_disk(self) -> bool:
         filler_path = fill_disk(self._system.disks[self._choose_host_index()])
-        self._repairs.enter(
-            self._options.full_duration, 0, partial(filler_path.unlink, missing_ok=True)
-        )
+        self._repairs.enter(self._options.full_duration, 0, remove_filler, (filler_path,))
         return True
 
     def _damage_payloads(self) -> bool:
