@@ -326,3 +326,41 @@ All promises held in these runs of the compiled build, one per row.
 | `--daemons 3 --full-relay --damage --no-drain` | 80 kills and pauses, 3 full disks, 13 payload corruptions | 8,875 |
 | `--damage --no-drain` | 80 kills and pauses, 3 full disks, 10 payload corruptions | 8,903, of which 64 were reported corrupt |
 | `--hosts`, three virtual machines, an earlier build | Two power losses of all hosts and one of a single host; a partition | 13,128 |
+
+## Power losses and epoch changes
+
+Voters and witnesses added promises that the check could not break. It began an epoch only for an empty disk, never omitted a host,
+and its "host crash" kept the page cache, so a missing sync was invisible. It now has the [host faults](../docs/history-check.md#faults).
+With `os.fdatasync` replaced by a no-op, a check with 30 kills and pauses fails `no-loss` for 36 bundles, and `witness`.
+
+| Attempt | What went wrong |
+|---|---|
+| Shut the file system down, unmount it and mount it again | Another mount namespace kept the old superblock, and the new mount reused it. A copy of the image is mounted instead. |
+| Restore a backup, or delete a disk's filler, without a sync | The next power loss undid the repair: a truncated `assignment.json`, and a voter whose disk stayed full. The product refused both with the cause. |
+| Begin the next fault when the state is `running` | The state was `running` while `resume` had not yet replaced an empty mirror host. That was a fault of the product. The check also waits for each mirror's frames. |
+
+It found one more fault: a warning that a full disk refused left a traceback of `logging` in a node's log. Both are fixed.
+
+All promises held in these runs of the compiled build at 1fdb0be8, on a loaded machine. `--hosts` was not run.
+
+| Seed | Options | Kills and pauses | Power losses | Empty, old disks | Omissions, minorities, lost directories | Accepted bundles |
+|---|---|---|---|---|---|---|
+| 9201 | `--daemons 3` | 90 | 9 | 3, 3 | 3, 2, 3 | 35,503 |
+| 9202 | None | 100 | 6 | | | 9,264 |
+| 9203 | `--daemons 2` | 45 | 4 | 1, 1 | 1, 1, 0 | 5,019 |
+| 9204 | `--daemons 3 --no-mirror` | 45 | 3 | 0, 2 | 0, 1, 0 | 7,884 |
+| 9205 | `--daemons 3 --voter-only` | 45 | 6 | 2, 2 | 1, 1, 2 | 6,920 |
+| 9206 | `--daemons 3 --full-relay --damage --no-drain` | 60 | | | | 5,691 |
+
+A real Halcyon week, spread over three loopback daemons with `--require-delivery`, delivered its 678,426 bundles and 42.1 GB with the
+digest of an in-process run (a73c0a96).
+
+### Tentative releases
+
+An unpaced run of seven nodes, with fragments, expiry, outages and, in most runs, scripted crashes, was paused 790 times on a loop device. Each time, a
+copy of the image was mounted and its stores were read. No bundle was missing from all stores, and no copy had left a store before
+the next hop's was there. In 184 images that would have been false with the tentative releases applied.
+
+Two images had held copies with wrong bytes. One was of a node that was being recomputed, and was marked `unwritten_payloads`. The other
+was not kept, and did not recur in 95 images of the same scenario. *Inferred:* the device was written during its copy. The last 273 images were
+copied again if that had happened, which 15 times it had, and none of them had wrong bytes.
