@@ -64,6 +64,20 @@ The rest of the slowdown since 8896c97 is in the protocol core. In-process, wher
 interpreter's dictionaries and allocator, and CBOR encoding has seven times the samples. That points to `Custodian.get_entry_holding`, which measures
 the header of every new holding where it used the size in the entry.
 
+On an idle 32-core machine, compiled, with six hours of traffic on 1,000 nodes. Each row is one alternating series, in wall seconds.
+
+| Plan (seed) | 8896c97 | With the queue | Tentative releases |
+|---|---|---|---|
+| `multihomed` (101) | 30.9, 39.3, 33.5 | 120.0, 121.3, 123.9 | |
+| The same; only this change (d59241b) | 34.9, 35.0, 41.8 | | 44.3, 45.7, 40.8 |
+| The same, with [cheaper events](event-cost.md) (5440251) | 33.2, 49.5, 35.5, 28.2 | | 36.3, 38.5, 31.5, 29.9 |
+| `stress` (101) | 13.4, 17.1, 14.8 | 41.0, 40.9, 42.9 | |
+| The same; only this change (d59241b) | 17.9, 16.3, 21.5 | | 16.7, 21.0, 18.1 |
+| `stress` (102), with cheaper events (91b115f) | | 42.7, 41.1, 39.9 | 14.6, 15.6, 14.9 |
+
+Runs of one build differ with the time for which the virtual machine waited for its host's cores, by up to 250 CPU seconds.
+A Halcyon week with real payloads took 57.3, 61.1 and 62.6 s with the limit on retained space, against 59.3, 53.6 and 59.2 s with the queue.
+
 ## Tests
 
 One test runs the real loops in turn on simulated disks, and reads all stores after every sync. Another kills real processes at a random

@@ -247,8 +247,8 @@ def _describe_bound(causes: ReplayCauses) -> list[str]:
     if bound.max_load >= 1 or bound.deliverable_bytes >= bound.offered_bytes:
         return ["The capacity bound of the planned contacts admits all traffic that has a route."]
     return [
-        f"The capacity bound of the planned contacts admits at most {deliverable} of {offered} in "
-        "time, even with unlimited storage."
+        f"The capacity bound of the planned contacts admits at most {deliverable} of {offered} "
+        "before their deadlines or expiries, even with unlimited storage."
     ]
 
 
