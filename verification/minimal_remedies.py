@@ -17,10 +17,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from lighttime import TuningOptions, tune_scenario
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.ranking import Comparison
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.settings_file import load_settings
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.ranking import Comparison
+from lighttime.replay.runner import InlineExecutor
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.changed_files import REQUEST_NAME, list_request_lines
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
@@ -29,7 +30,6 @@ from lighttime.tuner.remedies.replay import list_candidate_changes, rebuild_scen
 from lighttime.tuner.remedies.sizes import Remedy
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.combinations import Combination
-from lighttime.tuner.trials.runner import InlineExecutor
 from verification.remedies.plans import PlanFiles, generate_plan
 
 BUDGET_SECONDS = 600

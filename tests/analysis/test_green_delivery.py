@@ -7,10 +7,10 @@ import pytest
 
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.metrics.recorded_outcome import measure_run
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.submission_table import read_submissions
 from lighttime.analysis.summary import format_verdict, read_summary
-from lighttime.analysis.trial.recorded import measure_run
 from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.smoke_test import measure_delivered_size
 from lighttime.ledger import schema

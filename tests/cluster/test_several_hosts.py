@@ -17,19 +17,20 @@ from pathlib import Path
 
 import pytest
 
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.client import Client, EndpointBusyError
 from lighttime.cluster.local.process_lock import is_file_locked, is_process_alive
 from lighttime.cluster.remote.daemon import HostDaemon
 from lighttime.cluster.remote.trials import open_trial_hosts
 from lighttime.plan.errors import InputError
+from lighttime.replay.runner import Observer, open_runner
+from lighttime.replay.samples import SampleModel
+from lighttime.replay.simulation import ReplayLimits, measure_replay
+from lighttime.replay.worker import Trial
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.transport.blocking import open_connection
 from lighttime.transport.cluster_key import read_key
-from lighttime.tuner.trials.runner import Observer, open_runner
-from lighttime.tuner.trials.samples import SampleModel
-from lighttime.tuner.trials.worker import Trial
+from lighttime.tuner.trials.remote import bind_hosts
 from tests.support.cluster import (
     TIMEOUT_S,
     get_node_pids,
@@ -249,7 +250,7 @@ def test_a_daemon_started_through_ssh_runs_a_trial_and_exits(
     run_config = build_run_config(model.scenario, payload_mode="virtual")
     observer = Observer()
     observer.show_message = pytest.fail  # a lost host's trial would be repeated locally
-    with open_runner(model, None, observer, hosts_path=hosts_path) as runner:
+    with open_runner(model, None, observer, hosts=bind_hosts(hosts_path)) as runner:
         (outcome,) = runner.run_trials("", [Trial(run_config.settings, model.own_sample)])
         assert outcome == measure_replay(run_config, ReplayLimits()).outcome is not None
         assert is_file_locked(directory / "daemon.lock")

@@ -7,16 +7,17 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from lighttime.analysis.trial.digests import compute_digest
 from lighttime.cluster.manifest import read_manifest
 from lighttime.cluster.remote import remote_host, trial_server, trials
 from lighttime.plan.settings import Settings
+from lighttime.replay.digests import compute_digest
+from lighttime.replay.runner import Observer, open_runner
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.worker import Trial
 from lighttime.scenario.run_config import PlanRevision
 from lighttime.tuner.confirmation import run_confirmation
 from lighttime.tuner.trials import host_runs, remote
-from lighttime.tuner.trials.runner import Observer, open_runner
-from lighttime.tuner.trials.samples import Sample, SampleModel
-from lighttime.tuner.trials.worker import Trial
+from lighttime.tuner.trials.target_samples import TargetSampleModel
 from tests.support.cluster import wait_until
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
@@ -39,7 +40,9 @@ def test_saved_model_is_loaded_unchanged(tmp_path):
     contacts = scenario.plan.contacts
     revision = PlanRevision(0, None, contacts, {"table": np.arange(6).reshape(2, 3)})
     outages = [(contacts.offsets, contacts.start, contacts.end)]
-    model = SampleModel(replace(scenario, revisions=[revision]), contacts, [], outages, "ion")
+    model = TargetSampleModel(
+        replace(scenario, revisions=[revision]), contacts, [], outages, target="ion"
+    )
     remote.save_model(model, tmp_path)
     loaded = remote.load_model(tmp_path)
     assert compute_digest(loaded) == compute_digest(model)
@@ -50,7 +53,7 @@ def test_host_returns_the_local_outcomes_and_refuses_other_source(testbed, obser
     model = SampleModel(make_relay_scenario(0.01))
     hosts_path = testbed.write_hosts_file([testbed.start_daemon("host")])
     expected_outcomes = create_runner(model.scenario).run_trials("", TRIALS[:2])
-    with open_runner(model, None, observer, hosts_path=hosts_path) as runner:
+    with open_runner(model, None, observer, hosts=remote.bind_hosts(hosts_path)) as runner:
         assert runner.run_trials("", TRIALS[:2]) == expected_outcomes != [None, None]
         assert observer.messages == []
         monkeypatch.setattr(remote, "compute_source_digest", lambda: "other")

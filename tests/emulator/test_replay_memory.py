@@ -4,8 +4,8 @@ import gc
 
 import pytest
 
-from lighttime.analysis.trial.replay import ReplayLimits, stream_replay
 from lighttime.emulator.node import EmulatedNode
+from lighttime.replay.simulation import ReplayLimits, stream_replay
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 

@@ -10,14 +10,14 @@ from random import Random
 
 from lighttime.analysis.explain.remedies import describe_effect
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.metrics.recorded_outcome import measure_run
 from lighttime.analysis.report.run_page import build_run_page
-from lighttime.analysis.trial.recorded import measure_run
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.cli.remedies import find_remedies
+from lighttime.replay.runner import InlineExecutor, TrialRunner
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.changes import Attempt
 from lighttime.tuner.remedies import replay
 from lighttime.tuner.remedies.replay import try_remedies
-from lighttime.tuner.trials.runner import InlineExecutor, TrialRunner
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run, make_lost_contact_run_config
 from tests.support.scenarios import both_ways, make_flow, make_run_config

@@ -9,10 +9,10 @@ from lighttime.analysis.compare import Comparison
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.comparison_page import build_comparison_page
 from lighttime.analysis.summary import Restart
-from lighttime.analysis.trial.replay import TrialResult
+from lighttime.replay.runner import InlineExecutor
+from lighttime.replay.simulation import TrialResult
 from lighttime.tuner import run_comparison
 from lighttime.tuner.run_comparison import replay_comparison
-from lighttime.tuner.trials.runner import InlineExecutor
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config

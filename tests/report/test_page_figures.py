@@ -4,13 +4,13 @@ from msgspec import structs
 
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.metrics.recorded_outcome import measure_run
 from lighttime.analysis.report.comparison_page import build_comparison_page
 from lighttime.analysis.report.figures import TimeScale
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.report.summary_blocks import build_outcome_chart
 from lighttime.analysis.report.volumes import build_delivery_chart
 from lighttime.analysis.summary import Outcomes
-from lighttime.analysis.trial.recorded import measure_run
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.sweep.output import build_frame, build_sweep_page

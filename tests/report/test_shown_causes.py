@@ -9,8 +9,8 @@ from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.explain.failure import Failure
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.trial.replay import ReplayLimits
 from lighttime.plan.constants import BULK, EXPEDITED
+from lighttime.replay.simulation import ReplayLimits
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from verification import shown_causes

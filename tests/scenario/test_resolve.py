@@ -6,6 +6,7 @@ import pytest
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
+from lighttime.replay.samples import Sample, SampleModel
 from lighttime.scenario.intervals import CONTACT_COLUMNS
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import ErrorModel
@@ -13,7 +14,6 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.scenario.writer import format_scenario, write_files
-from lighttime.tuner.trials.samples import Sample, SampleModel
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
 
 HOPS = [("a", "b"), ("b", "a"), ("b", "c")]

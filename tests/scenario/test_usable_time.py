@@ -11,6 +11,8 @@ from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.shortened_passes import tabulate_shortened_passes
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.worker import build_trial_model, list_trials
 from lighttime.scenario import usable_time
 from lighttime.scenario.changes import AddedContact, Change, change_scenario
 from lighttime.scenario.conversion import format_plan, load_planned_contacts
@@ -20,8 +22,6 @@ from lighttime.scenario.model import ErrorModel
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.resolve import build_run_config, resolve_contacts
 from lighttime.scenario.writer import format_scenario, write_files
-from lighttime.tuner.trials.samples import Sample, SampleModel
-from lighttime.tuner.trials.worker import build_trial_model, list_trials
 from tests.support import audit_cases
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run

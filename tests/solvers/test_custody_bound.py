@@ -5,13 +5,13 @@ from random import Random
 
 import pytest
 
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger.columns import KIND_COLUMN, convert_rows
 from lighttime.ledger.schema import REFUSE
 from lighttime.plan.settings import Settings
 from lighttime.protocol.bp.encoder import BundleEncoder
 from lighttime.protocol.bp.header import Header
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers import capacity, path_bound
 from lighttime.solvers.bottleneck import assess_capacity

@@ -7,8 +7,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.settings import Settings
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers import capacity, path_bound
 from lighttime.solvers.bottleneck import assess_capacity

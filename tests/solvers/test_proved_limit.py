@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers.bottleneck import assess_capacity
 from tests.support.scenarios import both_ways, make_flow, make_scenario

@@ -5,7 +5,7 @@ from itertools import chain
 
 from lighttime.analysis.audit.run_directory import audit_run
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.trial.recorded import measure_run
+from lighttime.analysis.metrics.recorded_outcome import measure_run
 from lighttime.emulator.in_process import run_in_process
 from lighttime.tuner.remedies.replay import list_candidate_changes
 from tests.support.audit_cases import write_run_directory

@@ -3,11 +3,11 @@
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import UNLIMITED
+from lighttime.replay.log import TrialLog
+from lighttime.replay.pools import PoolAllocator
+from lighttime.replay.runner import InlineExecutor, Observer, TrialRunner, create_pool
+from lighttime.replay.samples import SampleModel
 from lighttime.scenario.resolve import build_run_config
-from lighttime.tuner.trials.log import TrialLog
-from lighttime.tuner.trials.pools import PoolAllocator
-from lighttime.tuner.trials.runner import InlineExecutor, Observer, TrialRunner, create_pool
-from lighttime.tuner.trials.samples import SampleModel
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 

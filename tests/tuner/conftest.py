@@ -2,13 +2,13 @@ import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
+from lighttime.replay.runner import InlineExecutor
 from lighttime.tuner import session, tuning
 from lighttime.tuner.confirmation import Confirmation
 from lighttime.tuner.remedies import contingencies, sizes
 from lighttime.tuner.result import TuningOptions
 from lighttime.tuner.search import sizing, stages, validation
 from lighttime.tuner.search.targets import build_target_config
-from lighttime.tuner.trials.runner import InlineExecutor
 
 
 @pytest.fixture(autouse=True)

@@ -5,13 +5,13 @@ from types import SimpleNamespace
 import pytest
 from msgspec import structs
 
-from lighttime.analysis.trial.replay import TrialResult
 from lighttime.plan.settings_file import load_settings
+from lighttime.replay import runner, worker
+from lighttime.replay.simulation import TrialResult
 from lighttime.tuner import session, tuning
 from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.search import validation
 from lighttime.tuner.search.stages import UNKNOWN_GAIN
-from lighttime.tuner.trials import runner, worker
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 
 REPLAY_SECONDS = 8 * 60

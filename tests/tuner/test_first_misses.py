@@ -6,17 +6,17 @@ import time
 
 import pytest
 
-from lighttime.analysis.trial.first_misses import find_first_misses
-from lighttime.analysis.trial.outcome import FirstMisses
-from lighttime.analysis.trial.replay import ReplayLimits, TrialResult
+from lighttime.analysis.metrics.first_misses import find_first_misses
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import load_settings
+from lighttime.replay.outcome import FirstMisses
+from lighttime.replay.simulation import ReplayLimits, TrialResult
+from lighttime.replay.worker import Trial
 from lighttime.tuner.search.first_corrections import probe_corrections
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import SettingsSearch
 from lighttime.tuner.trials import processes
 from lighttime.tuner.trials.processes import ProcessDriver
-from lighttime.tuner.trials.worker import Trial
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
 from tests.support.tuning import create_runner

@@ -3,7 +3,7 @@ import sys
 
 SCRIPT = """
 import multiprocessing, os, signal, threading
-from lighttime.tuner.trials.runner import _start_fork_server
+from lighttime.replay.runner import _start_fork_server
 
 signal.signal(signal.SIGINT, lambda *_: None)
 _start_fork_server()

@@ -3,9 +3,9 @@ import pytest
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import list_hop_names
+from lighttime.replay.samples import Sample
 from lighttime.tuner.learning.corrections import _differs_significantly, learn_from_runs
 from lighttime.tuner.learning.runs import measure_pilot_run
-from lighttime.tuner.trials.samples import Sample
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 from tests.support.tuning import make_relay_scenario
 

@@ -5,6 +5,8 @@ from dataclasses import replace
 import pytest
 
 from lighttime.plan.constants import DAY, MILLISECOND, SECOND
+from lighttime.replay.samples import Sample
+from lighttime.replay.worker import build_trial_config, list_trials
 from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.later_start import shift_scenario
 from lighttime.scenario.model import ErrorModel
@@ -12,8 +14,6 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.learning.corrections import learn_from_runs
 from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
 from lighttime.tuner.output.text import list_verdicts
-from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import build_trial_config, list_trials
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 

@@ -9,10 +9,11 @@ import pytest
 
 from lighttime.analysis.explain.attribution import attribute_misses
 from lighttime.analysis.explain.remedies import describe_remedies
-from lighttime.analysis.trial import missed_traffic
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.cli.remedies import find_remedies
 from lighttime.plan.constants import SECOND
+from lighttime.replay import missed_traffic
+from lighttime.replay.runner import InlineExecutor, OutOfTimeError
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.changed_files import list_request_lines
 from lighttime.scenario.changes import AddedContact, Change, RemedyReport, change_scenario
 from lighttime.scenario.intervals import find_passes
@@ -23,7 +24,6 @@ from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.remedies import replay, sizes
 from lighttime.tuner.remedies.pass_requests import PassRequests
 from lighttime.tuner.remedies.reduction import EXTENSION_GROUP, reduce_remedy
-from lighttime.tuner.trials.runner import InlineExecutor, OutOfTimeError
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
 from tests.support.tuning import replay_scenario

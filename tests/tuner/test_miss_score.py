@@ -1,8 +1,8 @@
 import pytest
 
-from lighttime.analysis.trial.outcome import ClassOutcome, Outcome
-from lighttime.analysis.trial.ranking import Comparison
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
+from lighttime.replay.outcome import ClassOutcome, Outcome
+from lighttime.replay.ranking import Comparison
 
 
 def make_outcome(missed_priority):

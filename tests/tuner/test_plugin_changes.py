@@ -5,16 +5,16 @@ from functools import partial
 
 import pytest
 
-from lighttime.analysis.trial import digests
 from lighttime.cli.remedies import find_remedies
 from lighttime.plan import plugins
+from lighttime.replay import digests
+from lighttime.replay.log import TrialLog
+from lighttime.replay.runner import InlineExecutor
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.worker import Trial
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.remedies import replay
-from lighttime.tuner.trials.log import TrialLog
 from lighttime.tuner.trials.processes import _compute_run_key
-from lighttime.tuner.trials.runner import InlineExecutor
-from lighttime.tuner.trials.samples import Sample, SampleModel
-from lighttime.tuner.trials.worker import Trial
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_flow, make_run_config

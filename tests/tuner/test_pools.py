@@ -3,20 +3,20 @@
 from functools import partial
 from types import SimpleNamespace
 
-from lighttime.analysis.trial.replay import TrialResult
 from lighttime.plan.settings import Settings
+from lighttime.replay.pools import PoolAllocator, WorkerPool
+from lighttime.replay.runner import InlineExecutor
+from lighttime.replay.samples import Sample
+from lighttime.replay.simulation import TrialResult
+from lighttime.replay.worker import Trial
 from lighttime.scenario.changes import Change
-from lighttime.tuner.trials.pools import PoolAllocator, WorkerPool
-from lighttime.tuner.trials.runner import InlineExecutor
-from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial
 from tests.support.tuning import create_runner, make_relay_scenario
 
 TRIALS = [Trial(Settings(), Sample(seed)) for seed in range(6)]
 
 
 def create_host_pool(run_trial, core_count=1, memory_bytes=1000):
-    host = SimpleNamespace(entry=SimpleNamespace(name="host"), is_lost=False)
+    host = SimpleNamespace(name="host", is_lost=False)
     host.mark_lost = partial(setattr, host, "is_lost", True)
     return WorkerPool(partial(InlineExecutor().submit, run_trial), core_count, memory_bytes, host)
 

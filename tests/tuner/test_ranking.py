@@ -1,16 +1,16 @@
 import numpy as np
 import pytest
 
-from lighttime.analysis.trial.outcome import ClassOutcome, Outcome
-from lighttime.analysis.trial.ranking import Comparison
 from lighttime.plan.constants import SECOND
 from lighttime.plan.name_classes import compress_names
+from lighttime.replay.bracket import Bracket
+from lighttime.replay.outcome import ClassOutcome, Outcome
+from lighttime.replay.ranking import Comparison
+from lighttime.replay.samples import Sample
 from lighttime.scenario.changes import Change
 from lighttime.tuner.search.combinations import Experiment
 from lighttime.tuner.search.limits import estimate_tail
 from lighttime.tuner.search.validation import Validation, bound_failure_rate
-from lighttime.tuner.trials.bracket import Bracket
-from lighttime.tuner.trials.samples import Sample
 
 
 def make_outcome(latency=1000, rare_latency=1000, late=0, undelivered=0, waste=500):

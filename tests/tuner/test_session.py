@@ -6,6 +6,8 @@ import pytest
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import load_settings
+from lighttime.replay.runner import OutOfTimeError, TrialRunner
+from lighttime.replay.samples import Sample, SampleModel
 from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import CrashModel, ErrorModel
@@ -18,8 +20,6 @@ from lighttime.tuner.search import sizing
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import Limit
 from lighttime.tuner.search.stages import MeasuredChange, SettingsSearch
-from lighttime.tuner.trials.runner import OutOfTimeError, TrialRunner
-from lighttime.tuner.trials.samples import Sample, SampleModel
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
 

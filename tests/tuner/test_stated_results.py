@@ -12,16 +12,16 @@ import pytest
 
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.summary import read_summary
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.cli.remedies import find_remedies
 from lighttime.plan.constants import SECOND
+from lighttime.replay.runner import InlineExecutor
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.remedies import replay
-from lighttime.tuner.trials.runner import InlineExecutor
 from tests.support.commands import capture_command, run_main
 from tests.support.finished_runs import create_run, list_run_changes
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config

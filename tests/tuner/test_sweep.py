@@ -5,9 +5,9 @@ import pytest
 
 import lighttime
 from lighttime.plan.errors import InputError
+from lighttime.replay.runner import InlineExecutor
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.sweep.output import build_sweep_page, format_sweep
-from lighttime.tuner.trials.runner import InlineExecutor
 from tests.support.commands import capture_command
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 from tests.support.tuning import make_relay_scenario

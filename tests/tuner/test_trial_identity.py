@@ -1,9 +1,9 @@
 from dataclasses import replace
 
 from lighttime.plan.settings import Settings
-from lighttime.tuner.trials.log import TrialLog
-from lighttime.tuner.trials.samples import Sample, SampleModel
-from lighttime.tuner.trials.worker import Trial
+from lighttime.replay.log import TrialLog
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.worker import Trial
 from tests.support.scenarios import make_fault
 from tests.support.tuning import make_relay_scenario
 

@@ -4,17 +4,17 @@ import time
 import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
-from lighttime.analysis.trial import replay
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
+from lighttime.replay import simulation
+from lighttime.replay.runner import InlineExecutor, Observer, open_runner
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.worker import Trial
 from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.remedies.replay import Candidates, try_remedies
-from lighttime.tuner.trials.runner import InlineExecutor, Observer, open_runner
-from lighttime.tuner.trials.samples import Sample, SampleModel
-from lighttime.tuner.trials.worker import Trial
 from tests.support.cluster import wait_until
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
@@ -23,8 +23,8 @@ TRIALS = [Trial(Settings(), Sample(seed)) for seed in range(2)]
 
 
 def test_streamed_outcome_agrees_with_the_audit(monkeypatch):
-    monkeypatch.setattr(replay, "DRAIN_INTERVAL", 0)
-    monkeypatch.setattr(replay, "STEP_COUNT", 100)
+    monkeypatch.setattr(simulation, "DRAIN_INTERVAL", 0)
+    monkeypatch.setattr(simulation, "STEP_COUNT", 100)
     submissions = [(time, 100 + 37 * time) for time in range(0, 900, 7)]
     run_config = make_run_config(
         both_ways("a", "b", 0, 400, 1e6, 5, 0.02) + both_ways("a", "b", 800, 1500, 1e6, 5, 0.02),
@@ -35,7 +35,7 @@ def test_streamed_outcome_agrees_with_the_audit(monkeypatch):
         crashes=[("b", time, 5) for time in (100, 217, 850)],
         payload_mode="virtual",
     )
-    outcome = replay.measure_replay(run_config, replay.ReplayLimits()).outcome
+    outcome = simulation.measure_replay(run_config, simulation.ReplayLimits()).outcome
     summary = audit_ledgers(run_config, run_in_process(run_config))
     assert 0 < outcome.delivered_bytes == summary.bytes.delivered < outcome.offered_bytes
     assert 0 < outcome.late_count == sum(flow.late for flow in summary.flows)
@@ -67,12 +67,12 @@ def test_burst_limit_gives_the_same_answer_before_and_after_a_whole_replay():
 
 
 def test_fewer_trials_run_at_once_if_one_exceeds_its_share_of_the_memory(monkeypatch):
-    monkeypatch.setattr(replay, "DRAIN_INTERVAL", 0)
-    monkeypatch.setattr(replay, "STEP_COUNT", 2)
+    monkeypatch.setattr(simulation, "DRAIN_INTERVAL", 0)
+    monkeypatch.setattr(simulation, "STEP_COUNT", 2)
     runner = create_runner(make_relay_scenario(), 8, memory_bytes=1000)
     assert runner.run_trials("", TRIALS) == [None, None]
     assert (runner.worker_count, runner.error_count) == (1, 2)
-    monkeypatch.setattr(replay, "_exceeds_memory", lambda limit: limit < 400)
+    monkeypatch.setattr(simulation, "_exceeds_memory", lambda limit: limit < 400)
     runner = create_runner(make_relay_scenario(), 8, memory_bytes=1000)
     assert all(runner.run_trials("", TRIALS))
     assert (runner.worker_count, runner.error_count) == (2, 0)

@@ -7,13 +7,13 @@ import pytest
 from lighttime.cluster.launch.monitor import Monitor
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
+from lighttime.replay.log import claim_directory
+from lighttime.replay.runner import Observer
+from lighttime.replay.samples import Sample
+from lighttime.replay.worker import Trial
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.confirmation import run_confirmation
-from lighttime.tuner.trials.log import claim_directory
 from lighttime.tuner.trials.processes import ProcessDriver
-from lighttime.tuner.trials.runner import Observer
-from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial
 from tests.support.commands import capture_command
 from tests.support.scenarios import make_fault
 from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
@@ -91,7 +91,7 @@ def test_bad_input_is_refused(run_tune, options, message):
 def test_trial_on_node_processes_equals_the_in_process_one(tmp_path):
     scenario, trial = make_relay_scenario(0.01, seed=1), Trial(Settings(), Sample(1))
     runner = create_runner(scenario)
-    runner.select_driver(trial, tmp_path, max_seconds=0)
+    runner.select_driver(trial, ProcessDriver(tmp_path, scenario.seed), max_seconds=0)
     assert isinstance(runner.process_driver, ProcessDriver)
     assert (
         runner.run_trials("", [trial]) == create_runner(scenario).run_trials("", [trial]) != [None]
@@ -106,7 +106,7 @@ def test_trial_on_node_processes_equals_the_in_process_one(tmp_path):
 
 def test_finished_timing_replay_is_not_repeated(tmp_path):
     runner, trial = create_runner(make_relay_scenario()), Trial(Settings(), Sample(1))
-    runner.select_driver(trial, tmp_path, max_seconds=6000)
+    runner.select_driver(trial, ProcessDriver(tmp_path, 0), max_seconds=6000)
     assert runner.get_result(trial).outcome.is_complete
 
 

@@ -6,11 +6,12 @@ import pytest
 from msgspec import structs
 
 from lighttime import InputError, TuningOptions, run_scenario
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import parse_duration
+from lighttime.replay.samples import Sample
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.changes import change_settings
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import resolve_plan
@@ -23,7 +24,6 @@ from lighttime.tuner.remedies.contingencies import Contingency
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.proposals import restore_stated_limits
 from lighttime.tuner.search.validation import Validation
-from lighttime.tuner.trials.samples import Sample
 from tests.support.commands import capture_command
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
 from tests.support.tuning import make_relay_scenario, replay_scenario

@@ -13,19 +13,19 @@ from msgspec import structs
 from lighttime.analysis.differences import Family, hash_traffic, list_differences
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import format_percent, format_seconds, join_names
+from lighttime.analysis.metrics.recorded_outcome import measure_run
 from lighttime.analysis.report.summary_blocks import list_outcome_names, rank_nodes
 from lighttime.analysis.summary import FlowSummary, Summary
 from lighttime.analysis.text_table import NO_VALUE, TextTable, escape_controls
-from lighttime.analysis.trial import ranking
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.recorded import measure_run
-from lighttime.analysis.trial.selection import (
+from lighttime.plan.constants import NORMAL, SECOND, UNLIMITED
+from lighttime.plan.units import describe_size, format_count
+from lighttime.replay import ranking
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.selection import (
     MIN_RANDOM_SAMPLE_COUNT,
     is_seed_dependent,
     select_best,
 )
-from lighttime.plan.constants import NORMAL, SECOND, UNLIMITED
-from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import ErrorModel
 

@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.trial.digests import compute_context_digest, compute_plugin_digest
 from lighttime.plan.arrays import expand_counts
 from lighttime.plan.file_system import replace_file
 from lighttime.plan.model import IntArray
+from lighttime.replay.digests import compute_context_digest, compute_plugin_digest
 
 Result = TypeVar("Result")
 

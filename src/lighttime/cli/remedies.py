@@ -31,7 +31,7 @@ def parse_budget(text: str) -> float:
 
 
 def _replay_changes(run: "FinishedRun", seconds: float) -> "RemedyReport":
-    from lighttime.analysis.trial.recorded import measure_run
+    from lighttime.analysis.metrics.recorded_outcome import measure_run
     from lighttime.tuner.remedies.replay import list_candidate_changes, try_remedies
 
     typer.echo(

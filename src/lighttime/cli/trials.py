@@ -16,9 +16,9 @@ from lighttime.cli.launching import EXIT_INCOMPLETE
 from lighttime.cluster.manifest import RunError
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import describe_unused_patterns, load_settings
+from lighttime.replay.runner import Observer
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
-from lighttime.tuner.trials.runner import Observer
 
 OutputOption = Annotated[
     Path, typer.Option("--out", metavar="DIR", help="Output directory; reuse it to resume.")

@@ -16,12 +16,12 @@ from lighttime.cli.trials import (
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import format_count, parse_duration
+from lighttime.replay.log import TRIAL_LOG_NAME
 from lighttime.tuner.output.directory import PAGE_NAME, REPORT_NAME, SETTINGS_NAME
 from lighttime.tuner.output.text import format_report
 from lighttime.tuner.remedies.contingencies import LossKind
 from lighttime.tuner.result import TuningOptions
 from lighttime.tuner.search.targets import Target
-from lighttime.tuner.trials.log import TRIAL_LOG_NAME
 from lighttime.tuner.tuning import tune_scenario
 
 

@@ -6,9 +6,6 @@ from typing import Final, NamedTuple
 import numpy as np
 import polars as pl
 
-from lighttime.analysis.trial.cancellations import CancelledSubmissions
-from lighttime.analysis.trial.meter import select_records, stack_rows
-from lighttime.analysis.trial.replay import DRAIN_INTERVAL, ReplayLimits, stream_replay
 from lighttime.ledger.schema import DELIVER, FORWARD, TRANSMIT
 from lighttime.links.audit import summarize_series
 from lighttime.links.summary import Comparison, Deliveries, LinksSummary
@@ -17,6 +14,9 @@ from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
 from lighttime.plan.model import IntArray
 from lighttime.plan.submissions import SubmissionIndex
+from lighttime.replay.cancellations import CancelledSubmissions
+from lighttime.replay.meter import select_records, stack_rows
+from lighttime.replay.simulation import DRAIN_INTERVAL, ReplayLimits, stream_replay
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import RunConfig

@@ -2,9 +2,12 @@
 
 import ctypes
 import mmap
+import re
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
+
+from lighttime.plan.cgroup import get_cgroup_limit
 
 _M_TRIM_THRESHOLD: Final = -1
 _M_TOP_PAD: Final = -2
@@ -17,6 +20,12 @@ def get_resident_bytes(pid: int) -> int:
     with suppress(FileNotFoundError, ProcessLookupError):
         return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * mmap.PAGESIZE
     return 0
+
+
+def get_available_bytes() -> int:
+    """Return the memory and swap space that new processes can use."""
+    sizes = re.findall(r"(?:MemAvailable|SwapFree): *(\d+)", Path("/proc/meminfo").read_text())
+    return min(1024 * sum(map(int, sizes)), get_cgroup_limit("memory.max"))
 
 
 def release_free_memory() -> None:

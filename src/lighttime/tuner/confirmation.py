@@ -10,11 +10,11 @@ from typing import Final
 from lighttime.analysis.summary import Summary, read_summary
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size, format_count
+from lighttime.replay.runner import Observer
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.search.targets import Target, build_target_config
 from lighttime.tuner.trials.host_runs import run_on_hosts
 from lighttime.tuner.trials.processes import KEPT_RUN_NAMES, has_run, run_on_processes
-from lighttime.tuner.trials.runner import Observer
 
 CONFIRMATION_NAME: Final = "confirmation"
 _PENDING_NAME: Final = ".pending-confirmation"  # until its settings are written too

@@ -12,6 +12,7 @@ from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import split_assignment
+from lighttime.replay.runner import check_worker_options
 from lighttime.scenario.changes import change_settings
 from lighttime.tuner.confirmation import Confirmation
 from lighttime.tuner.learning.corrections import Findings
@@ -21,7 +22,6 @@ from lighttime.tuner.search.sizing import Sizing
 from lighttime.tuner.search.stages import MeasuredChange
 from lighttime.tuner.search.targets import Target
 from lighttime.tuner.search.validation import Validation
-from lighttime.tuner.trials.runner import check_worker_options
 
 
 @dataclass(frozen=True)

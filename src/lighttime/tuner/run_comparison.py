@@ -10,16 +10,16 @@ from typing import Final
 
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.trial import ranking
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.replay import ReplayLimits
-from lighttime.analysis.trial.selection import MIN_RANDOM_SAMPLE_COUNT
+from lighttime.replay import ranking
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.selection import MIN_RANDOM_SAMPLE_COUNT
+from lighttime.replay.simulation import ReplayLimits
+from lighttime.replay.worker import Trial, list_trials, run_trial
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import MAX_SEED
 from lighttime.scenario.rebuild import rebuild_scenario
-from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
-from lighttime.tuner.trials.samples import Sample, SampleModel
-from lighttime.tuner.trials.worker import Trial, list_trials, run_trial
 
 SEED_COUNT: Final = 12
 _MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster

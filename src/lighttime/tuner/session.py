@@ -9,10 +9,13 @@ import math
 from collections.abc import Callable, Iterator
 from typing import Final
 
-from lighttime.analysis.trial.ranking import Comparison
-from lighttime.analysis.trial.replay import TrialResult
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
+from lighttime.replay.ranking import Comparison
+from lighttime.replay.runner import OutOfTimeError
+from lighttime.replay.samples import Sample
+from lighttime.replay.simulation import TrialResult
+from lighttime.replay.worker import Trial, list_trials
 from lighttime.scenario.changes import change_settings
 from lighttime.solvers.capacity import CapacityBound
 from lighttime.tuner.confirmation import Confirmation
@@ -36,9 +39,6 @@ from lighttime.tuner.search.stages import (
 )
 from lighttime.tuner.search.targets import TARGET_MODELS
 from lighttime.tuner.search.validation import FIRST_BATCH_COUNT, validate_trials
-from lighttime.tuner.trials.runner import OutOfTimeError
-from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial, list_trials
 
 SEARCH_SAMPLE_COUNT: Final = 16  # and as many fresh ones verify the changes
 MAX_RESERVED_SHARE: Final = 0.5  # of the remaining time, for the stages after the search

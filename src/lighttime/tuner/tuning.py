@@ -11,6 +11,10 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import parse_duration
+from lighttime.replay.log import claim_directory
+from lighttime.replay.runner import Observer, open_runner
+from lighttime.replay.samples import SampleModel
+from lighttime.replay.worker import Trial
 from lighttime.scenario.changes import Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
@@ -30,10 +34,9 @@ from lighttime.tuner.search.sizing import apply_limits, select_unfixed
 from lighttime.tuner.search.stages import MeasuredChange, SettingsSearch
 from lighttime.tuner.search.targets import TARGET_MODELS, list_target_changes
 from lighttime.tuner.session import TuningSession
-from lighttime.tuner.trials.log import claim_directory
-from lighttime.tuner.trials.runner import Observer, open_runner
-from lighttime.tuner.trials.samples import SampleModel
-from lighttime.tuner.trials.worker import Trial
+from lighttime.tuner.trials.processes import ProcessDriver
+from lighttime.tuner.trials.remote import bind_hosts
+from lighttime.tuner.trials.target_samples import TargetSampleModel
 
 REPLAY_SHARE: Final = 0.97  # of the budget; the rest is for start-up and the output files
 # Trials run on node processes if the plan has this many nodes, and an in-process replay would
@@ -66,7 +69,7 @@ def _build_model(
         run = measure_pilot_run(scenario)
         learned_model, findings = learn_from_runs(scenario, [run])
         model = SampleModel(scenario, pilot_contacts=learned_model.contacts)
-    return replace(model, target=options.target), findings
+    return TargetSampleModel(**vars(model), target=options.target), findings
 
 
 def _derive_from_plan(model: SampleModel, options: TuningOptions, result: TuningResult) -> None:
@@ -126,14 +129,14 @@ def tune_scenario(
                 deadline,
                 hosts_path=options.hosts_path,
             )
-            with open_runner(
-                model, directory, observer, options.job_count, options.hosts_path, options.executor
-            ) as runner:
+            workers = options.job_count, bind_hosts(options.hosts_path), options.executor
+            with open_runner(model, directory, observer, *workers) as runner:
                 runner.deadline = deadline
                 is_local = not (options.hosts_path or options.executor or options.job_count)
                 if is_local and len(scenario.plan.nodes) >= MIN_PROCESS_NODE_COUNT:
                     trial = Trial(result.settings, model.own_sample)
-                    runner.select_driver(trial, directory, MAX_TRIAL_SHARE * options.budget_seconds)
+                    driver = ProcessDriver(directory, scenario.seed, observer.show_message)
+                    runner.select_driver(trial, driver, MAX_TRIAL_SHARE * options.budget_seconds)
                 search = SettingsSearch(runner, result.settings, base, fixed_keys)
                 TuningSession(search, options, result, confirm).run_stages()
                 if target_model:

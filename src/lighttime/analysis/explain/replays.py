@@ -10,32 +10,16 @@ from lighttime.analysis.explain.counterfactuals import Undo, build_counterfactua
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.analysis.tables import BoolArray, Table
-from lighttime.analysis.trial.meter import OutcomeMeter
-from lighttime.analysis.trial.replay import DRAIN_INTERVAL, ReplayLimits, stream_replay
 from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES
 from lighttime.plan.model import IntArray
 from lighttime.plan.submissions import SubmissionIndex
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.resolve import build_run_config
-from lighttime.scenario.run_config import RunConfig
 
 # Gains are net within a group: the undelivered, and then the late, submissions of each priority.
 GROUP_COUNT: Final = 2 * len(PRIORITY_NAMES)
 _MAX_REPLAY_COUNT: Final = 100
-
-
-class _DeliveryMeter(OutcomeMeter):
-    """Keeps the delivery time of each submission. Flow `i` starts at index `offsets[i]`."""
-
-    def __init__(self, run_config: RunConfig, offsets: IntArray) -> None:
-        super().__init__(run_config)
-        self._first_indexes = offsets
-        self.times = np.full(offsets[-1], NEVER)
-
-    def _add_deliveries(self, records: dict[str, IntArray]) -> None:
-        rows, offsets = expand_counts(records["count"])
-        indexes = self._first_indexes[records["stream"][rows]] + records["first"][rows] + offsets
-        self.times[indexes] = records["time"][rows]
 
 
 class MissedTotals(NamedTuple):
@@ -103,13 +87,12 @@ class Replayer:
         start = time.monotonic()
         scenario = build_counterfactual(self._run_config, undos)
         run_config = build_run_config(scenario, payload_mode="virtual")
-        meter = _DeliveryMeter(run_config, self._offsets)
         limits = ReplayLimits(self._end_time - time.monotonic())
-        result = stream_replay(run_config, limits, meter.add_rows, DRAIN_INTERVAL)
-        if result.plan_time < run_config.plan.end:
+        result = measure_replay(run_config, limits, records_deliveries=True)
+        if not result.deliveries:
             raise TimeoutError("the budget ended during a replay")
         self._duration = time.monotonic() - start
-        return self._measure_deliveries(meter.times)
+        return self._measure_deliveries(result.deliveries.decode_times())
 
     def _measure_deliveries(self, times: IntArray) -> ReplayResult:
         is_undelivered = times == NEVER

@@ -1,7 +1,6 @@
 """What a machine can give to a run."""
 
 import os
-import re
 import resource
 import shutil
 import timeit
@@ -13,6 +12,7 @@ import msgspec
 
 from lighttime.plan.cgroup import get_cgroup_limit
 from lighttime.plan.constants import UNLIMITED
+from lighttime.plan.memory import get_available_bytes
 
 _REPEAT_COUNT: Final = 60
 _BENCHMARK_SIZE: Final = 20_000
@@ -52,12 +52,11 @@ def describe_machine(directory: Path) -> Machine:
     """Describe this machine, with the file system that holds or will hold `directory`."""
     directory = directory.absolute()
     existing = next(path for path in (directory, *directory.parents) if path.exists())
-    memory = re.findall(r"(?:MemAvailable|SwapFree): *(\d+)", Path("/proc/meminfo").read_text())
     process_limit = _get_hard_limit(resource.RLIMIT_NPROC) if os.getuid() else UNLIMITED
     return Machine(
         core_count=len(os.sched_getaffinity(0)),
         descriptor_limit=_get_hard_limit(resource.RLIMIT_NOFILE),
         task_limit=min(process_limit, get_cgroup_limit("pids.max")),
-        memory_bytes=min(1024 * sum(map(int, memory)), get_cgroup_limit("memory.max")),
+        memory_bytes=get_available_bytes(),
         disk_bytes=shutil.disk_usage(existing).free,
     )

@@ -24,6 +24,7 @@ class TrialHost:
 
     def __init__(self, entry: HostEntry, machine: Machine, key: bytes) -> None:
         self.entry = entry
+        self.name = entry.name
         self.machine = machine
         self.is_lost = False
         self._key = key

@@ -11,6 +11,9 @@ import numpy as np
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, format_count, format_size
+from lighttime.replay.runner import OutOfTimeError
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.worker import Trial, build_trial_model, list_trials
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
@@ -36,9 +39,7 @@ from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import MeasuredChange
 from lighttime.tuner.search.targets import build_target_config, resolve_unannounced_contacts
 from lighttime.tuner.search.validation import Validation
-from lighttime.tuner.trials.runner import OutOfTimeError
-from lighttime.tuner.trials.samples import Sample, SampleModel
-from lighttime.tuner.trials.worker import Trial, build_trial_model, list_trials, list_variant_trials
+from lighttime.tuner.trials.target_samples import get_target, list_variant_trials
 
 _ROUTING_FAILURES: Final = {
     "ion": (
@@ -98,7 +99,7 @@ def _replay_required(
 
 def _describe_routing_misses(model: SampleModel, settings: Settings, deadline: float) -> list[str]:
     """Raises `TimeoutError` if a model does not finish."""
-    plan, target = model.scenario.plan, model.target
+    plan, target = model.scenario.plan, get_target(model)
     export = ExportModel(plan, settings)
     misses: Counter[tuple[int, int]] = Counter()
     for timing in TIMINGS:
@@ -128,12 +129,12 @@ def _describe_slow_links(
     """On a link that is slower than its plan, a growing queue exhausts the program's retries."""
     scenario, links = model.scenario, set[int]()
     for item in (scenario, replace(scenario, actual=model.corrected_plan.contacts)):
-        actual, excess_shares = resolve_unannounced_contacts(item, settings, model.target)
+        actual, excess_shares = resolve_unannounced_contacts(item, settings, get_target(model))
         links.update(actual.link[excess_shares > 0].tolist())
     plan, outcomes = scenario.plan, validation.outcomes if validation else []
     return [
         f"NOT met: {plan.format_hop(plan.link_source[link], plan.link_destination[link])} is "
-        f"slower than its plan, and {model.target.upper()} transmits at the planned rate. Put "
+        f"slower than its plan, and {get_target(model).upper()} transmits at the planned rate. Put "
         "the actual rate in the planned contacts."
         for link in sorted(links)
         if any(outcome.airtime[link] for outcome in outcomes)
@@ -146,7 +147,7 @@ def _describe_cancellations(model: SampleModel, result: TuningResult) -> list[st
     if not samples:
         return []
     run_config = build_target_config(
-        model.build_scenario(samples[0]), result.settings, model.target
+        model.build_scenario(samples[0]), result.settings, get_target(model)
     )
     plan, outages = run_config.plan, run_config.cancelling_outages
     return [
@@ -159,7 +160,7 @@ def _describe_cancellations(model: SampleModel, result: TuningResult) -> list[st
 
 
 def _describe_split_passes(model: SampleModel, settings: Settings) -> list[str]:
-    if model.target != "ion":
+    if get_target(model) != "ion":
         return []
     size = find_max_ion_bundle_size(model.scenario.plan, settings)
     return [
@@ -190,7 +191,7 @@ def _check_remedy(
     return [
         *_describe_slow_links(model, settings, remedy.validation),
         *_describe_split_passes(model, settings),
-        *describe_overflows(plan, peaks, model.target.upper()),
+        *describe_overflows(plan, peaks, get_target(model).upper()),
     ] or _describe_routing_misses(model, settings, losses.runner.deadline)
 
 

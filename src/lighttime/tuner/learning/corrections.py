@@ -16,12 +16,12 @@ from lighttime.plan.constants import MAX_SHORT_DELAY
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.name_classes import classify_names
 from lighttime.plan.units import describe_duration
+from lighttime.replay.samples import Outages, SampleModel, list_link_names
 from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.model import ErrorModel, Scenario
 from lighttime.tuner.learning.link_estimates import LinkEstimates
 from lighttime.tuner.learning.plan_comparison import estimate_plan_links
 from lighttime.tuner.learning.runs import MeasuredRun
-from lighttime.tuner.trials.samples import Outages, SampleModel, list_link_names
 
 TOLERANCE: Final = 0.01  # of a delay or a rate
 COUNT_TOLERANCE: Final = 0.2  # of an expected count

@@ -7,10 +7,10 @@ import polars as pl
 
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
+from lighttime.replay.samples import list_link_names
 from lighttime.scenario.intervals import find_passes
 from lighttime.tuner.learning.link_estimates import LinkEstimates, estimate_links
 from lighttime.tuner.learning.runs import MeasuredRun
-from lighttime.tuner.trials.samples import list_link_names
 
 
 def _mark_shared_passes(plan: Plan, periods: pl.DataFrame) -> pl.DataFrame:

@@ -9,13 +9,13 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.summary import read_summary
-from lighttime.analysis.trial.meter import select_records, stack_rows
-from lighttime.analysis.trial.replay import ReplayLimits, stream_replay
 from lighttime.ledger.reader import open_ledger
 from lighttime.ledger.schema import END, FEEDBACK, RECEIVE, TRANSMIT
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
+from lighttime.replay.meter import select_records, stack_rows
+from lighttime.replay.simulation import ReplayLimits, stream_replay
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import load_run_config

@@ -11,6 +11,7 @@ from lighttime.analysis.report.page import render_page
 from lighttime.analysis.text_table import escape_controls
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import format_settings
+from lighttime.replay.log import archive_outputs
 from lighttime.scenario.changed_files import (
     REQUEST_NAME,
     format_changed_scenario,
@@ -36,7 +37,6 @@ from lighttime.tuner.output.text import (
 from lighttime.tuner.remedies.sizes import Remedy
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.targets import TARGET_MODELS, Target
-from lighttime.tuner.trials.log import archive_outputs
 from lighttime.tuner.trials.processes import KEPT_RUN_NAMES
 
 SETTINGS_NAME: Final = "settings.toml"

@@ -3,9 +3,9 @@
 from lighttime.analysis.report.figures import build_scatter_chart
 from lighttime.analysis.report.page import Callout, Chart, Level, Metric, Page, Section
 from lighttime.analysis.summary import EXIT_UNDELIVERED
-from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import MINUTE
 from lighttime.plan.units import format_count
+from lighttime.replay.outcome import Outcome
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.output import tables
 from lighttime.tuner.output.text import SIZED_NAME, describe_sizing, list_verdicts

@@ -8,12 +8,12 @@ import numpy as np
 
 from lighttime.analysis.formatting import format_percent, join_names
 from lighttime.analysis.text_table import NO_VALUE, TextTable
-from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import PRIORITY_NAMES, UNLIMITED
 from lighttime.plan.model import Plan
 from lighttime.plan.name_classes import classify_names
 from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import describe_duration, describe_size
+from lighttime.replay.outcome import Outcome
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.keys import list_effective_values

@@ -10,11 +10,15 @@ import numpy as np
 from msgspec import structs
 
 from lighttime.analysis.formatting import join_names
-from lighttime.analysis.trial.outcome import Outcome, Pass
 from lighttime.plan.constants import MAX_SHORT_DELAY, MINUTE, SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size, format_duration
+from lighttime.replay.bracket import Bracket
+from lighttime.replay.outcome import Outcome, Pass
+from lighttime.replay.runner import TrialRunner
+from lighttime.replay.samples import Sample
+from lighttime.replay.worker import Trial, build_trial_model, list_trials
 from lighttime.scenario.changes import Change
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import find_passes
@@ -22,10 +26,6 @@ from lighttime.scenario.run_config import Crash
 from lighttime.scenario.tracks import find_tracks
 from lighttime.tuner.search.combinations import Combination
 from lighttime.tuner.search.stages import Outcomes, measure_samples
-from lighttime.tuner.trials.bracket import Bracket
-from lighttime.tuner.trials.runner import TrialRunner
-from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial, build_trial_model, list_trials
 
 LossKind = Literal["node", "station", "pass"]
 REPORTED_LOSS_COUNT: Final = 8  # per kind that need not be tolerated

@@ -4,9 +4,9 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
-from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_size, format_duration
+from lighttime.replay.outcome import Outcome
 from lighttime.scenario.changes import Change, compute_thinned_interval, list_kept_rows
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.model import Scenario

@@ -8,11 +8,14 @@ import numpy as np
 from msgspec import structs
 
 from lighttime.analysis.formatting import join_names
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.runner import OutOfTimeError
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.simulation import ReplayLimits, measure_replay
+from lighttime.replay.worker import Trial, build_trial_config
 from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.intervals import select_rows
@@ -34,9 +37,6 @@ from lighttime.tuner.remedies.sizes import Remedy, RemedySearch, is_cured
 from lighttime.tuner.search.combinations import Combination
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import Outcomes, sort_worst_first
-from lighttime.tuner.trials.runner import OutOfTimeError
-from lighttime.tuner.trials.samples import Sample, SampleModel
-from lighttime.tuner.trials.worker import Trial, build_trial_config
 
 DIAGNOSIS_SAMPLE_COUNT: Final = 2  # that a remedy is first fitted to
 

@@ -7,9 +7,9 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from lighttime.analysis.trial.missed_traffic import MissedRange
-from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.model import Plan
+from lighttime.replay.missed_traffic import MissedRange
+from lighttime.replay.outcome import Outcome
 
 MAX_ROUTE_COUNT: Final = 256
 

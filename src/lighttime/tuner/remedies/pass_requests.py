@@ -9,10 +9,11 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.units import format_duration
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.samples import list_link_names
 from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import find_passes
@@ -20,7 +21,6 @@ from lighttime.scenario.model import Scenario
 from lighttime.tuner.remedies.contingencies import list_link_pair
 from lighttime.tuner.remedies.missed_routes import list_missed_routes
 from lighttime.tuner.remedies.reduction import ADDITION_GROUP, EXTENSION_GROUP
-from lighttime.tuner.trials.samples import list_link_names
 
 MIN_EXTENSION_ROUND_TRIPS: Final = 1.25  # so that a loss at the old end of a pass is repaired
 _GOLDEN_RATIO: Final = 0.618034  # its multiples spread evenly modulo 1

@@ -7,11 +7,11 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.formatting import join_names
-from lighttime.analysis.trial.outcome import Outcome, list_flow_classes
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.model import Plan
 from lighttime.plan.name_classes import compress_names
 from lighttime.plan.settings_file import list_hop_names
+from lighttime.replay.outcome import Outcome, list_flow_classes
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import Scenario
 from lighttime.solvers.capacity import CapacityBound

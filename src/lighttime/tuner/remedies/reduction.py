@@ -8,9 +8,9 @@ from msgspec import structs
 
 from lighttime.analysis.formatting import join_names
 from lighttime.plan.units import describe_duration
+from lighttime.replay.runner import OutOfTimeError
 from lighttime.scenario.changes import Change
 from lighttime.tuner.search.combinations import Combination
-from lighttime.tuner.trials.runner import OutOfTimeError
 
 EXTENSION_GROUP: Final = "extended-passes"
 ADDITION_GROUP: Final = "added-passes"

@@ -7,9 +7,11 @@ from concurrent.futures import Executor
 from dataclasses import replace
 from typing import Final, NamedTuple
 
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.ranking import Comparison, compute_miss_score
 from lighttime.plan.model import Plan
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.ranking import Comparison, compute_miss_score
+from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
+from lighttime.replay.samples import SampleModel
 from lighttime.scenario.changes import Attempt, Change, RemedyReport, change_settings
 from lighttime.scenario.intervals import overlay_contacts
 from lighttime.scenario.rebuild import rebuild_scenario
@@ -19,8 +21,6 @@ from lighttime.tuner.remedies.plan_changes import list_limit_series, list_pass_s
 from lighttime.tuner.remedies.reduction import Reduction, reduce_remedy
 from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, list_delivery_changes
-from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
-from lighttime.tuner.trials.samples import SampleModel
 
 _STEPS: Final = (7, 10, -1)  # the factors 2 and 8, and the largest
 _SEARCH_SHARE: Final = 0.5  # of the remaining time, for one stage; the rest is for later steps

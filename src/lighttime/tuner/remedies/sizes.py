@@ -6,8 +6,12 @@ from itertools import islice
 from typing import Final
 
 from lighttime.analysis.formatting import join_names
-from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.settings import Settings
+from lighttime.replay.bracket import Bracket
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.runner import OutOfTimeError
+from lighttime.replay.samples import Sample
+from lighttime.replay.worker import Trial, list_trials
 from lighttime.scenario.changes import Change, expand_assignments
 from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.plan_changes import EXPIRY_GROUP, LIFETIME_GROUP, STEP_COUNT, Series
@@ -20,10 +24,7 @@ from lighttime.tuner.search.validation import (
     Validation,
     validate_trials,
 )
-from lighttime.tuner.trials.bracket import Bracket
-from lighttime.tuner.trials.runner import OutOfTimeError
-from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial, list_trials, list_variant_trials
+from lighttime.tuner.trials.target_samples import list_variant_trials
 
 PROBE_COUNT: Final = 2  # steps per kind and round of the bisection
 MAX_VALIDATION_COUNT: Final = 4  # per kind

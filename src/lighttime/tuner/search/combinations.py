@@ -4,14 +4,14 @@ from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, islice
 
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.ranking import Comparison
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.settings import Settings
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.ranking import Comparison
+from lighttime.replay.runner import TrialRunner
+from lighttime.replay.samples import Sample
+from lighttime.replay.worker import list_trials
 from lighttime.scenario.changes import Change
-from lighttime.tuner.trials.runner import TrialRunner
-from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import list_trials
 
 Combination = tuple[Change, ...]
 

@@ -3,13 +3,13 @@
 from collections.abc import Iterator
 from typing import Final, NamedTuple
 
-from lighttime.analysis.trial.outcome import FirstMisses
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, format_count
+from lighttime.replay.outcome import FirstMisses
+from lighttime.replay.runner import TrialRunner
+from lighttime.replay.worker import Trial
 from lighttime.scenario.changes import change_settings
 from lighttime.tuner.search.combinations import Combination
-from lighttime.tuner.trials.runner import TrialRunner
-from lighttime.tuner.trials.worker import Trial
 
 RESERVED_SHARE: Final = 0.4  # of the remaining time, for a whole replay with all corrections
 STORM_AIRTIME_SHARE: Final = 0.05

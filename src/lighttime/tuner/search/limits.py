@@ -8,13 +8,13 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.analysis.trial.outcome import Outcome, list_flow_classes
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.name_classes import group_names
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import describe_duration, describe_size, format_duration, format_size
+from lighttime.replay.outcome import Outcome, list_flow_classes
 from lighttime.scenario.changes import Change
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.solvers.derived import (

@@ -9,7 +9,6 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
-from lighttime.analysis.trial.outcome import Outcome, list_flow_classes
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.name_classes import classify_names
@@ -17,6 +16,7 @@ from lighttime.plan.overrides import matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.units import format_size
+from lighttime.replay.outcome import Outcome, list_flow_classes
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.resolve import resolve_plan

@@ -3,19 +3,19 @@
 from dataclasses import dataclass, field
 from typing import Final
 
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.ranking import Comparison
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.ranking import Comparison
+from lighttime.replay.runner import OutOfTimeError, TrialRunner
+from lighttime.replay.samples import Sample
+from lighttime.replay.worker import Trial, list_trials
 from lighttime.scenario.changes import change_settings
 from lighttime.tuner.search.combinations import Experiment
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import Limit, MeasuredLimits, list_hop_timers
 from lighttime.tuner.search.stages import SCREENING_SAMPLE_COUNT, Outcomes, select_worst
 from lighttime.tuner.search.validation import Validation, validate_trials
-from lighttime.tuner.trials.runner import OutOfTimeError, TrialRunner
-from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial, list_trials
 
 STORAGE_FACTORS: Final = (2, 5, 15)  # one lost pass can double a backlog
 PARALLEL_STRESS_COUNT: Final = 3

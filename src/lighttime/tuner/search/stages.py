@@ -3,16 +3,16 @@
 from dataclasses import dataclass, field
 from typing import Final
 
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.ranking import Comparison, compute_miss_score
 from lighttime.plan.settings import Settings
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.ranking import Comparison, compute_miss_score
+from lighttime.replay.runner import TrialRunner
+from lighttime.replay.samples import Sample
+from lighttime.replay.worker import list_trials
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, propose_changes
-from lighttime.tuner.trials.runner import TrialRunner
-from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import list_trials
 
 SCREENING_SAMPLE_COUNT: Final = 4
 # A proposal is abandoned at this multiple of the bursts of the start or its corrections, plus:

@@ -7,10 +7,10 @@ from dataclasses import dataclass
 from itertools import takewhile
 from typing import Final
 
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.tuner.trials.runner import OutOfTimeError, TrialRunner
-from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.runner import OutOfTimeError, TrialRunner
+from lighttime.replay.samples import Sample
+from lighttime.replay.worker import Trial
 
 VALIDATION_SAMPLE_COUNT: Final = 100
 SAMPLES_PER_TOLERATED_FAILURE: Final = 30

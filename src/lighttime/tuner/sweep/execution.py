@@ -7,23 +7,24 @@ from itertools import product
 from pathlib import Path
 from typing import Final
 
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.selection import is_seed_dependent
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import describe_unused_patterns, load_settings
 from lighttime.plan.submissions import scale_traffic
+from lighttime.replay.bracket import Bracket
+from lighttime.replay.log import claim_directory
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.runner import Observer, TrialRunner, open_runner
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.selection import is_seed_dependent
+from lighttime.replay.worker import list_trials
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_contacts
 from lighttime.scenario.traffic_limit import may_exceed_traffic_limit
 from lighttime.tuner.sweep.output import OUTPUT_NAMES, build_frame, write_outputs
 from lighttime.tuner.sweep.result import Margin, SweepOptions, SweepResult, Variant
-from lighttime.tuner.trials.bracket import Bracket
-from lighttime.tuner.trials.log import claim_directory
-from lighttime.tuner.trials.runner import Observer, TrialRunner, open_runner
-from lighttime.tuner.trials.samples import Sample, SampleModel
-from lighttime.tuner.trials.worker import list_trials
+from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.tuning import prepare_scenario
 
 MAX_TRIAL_COUNT: Final = 100_000
@@ -138,7 +139,7 @@ def sweep_scenario(
         build_run_config(scenario, settings)  # refuses a storage budget below the backlog
     seeds = range(scenario.seed, scenario.seed + options.seed_count)
     samples = [Sample(seed & MAX_SEED, is_recorded=True) for seed in seeds]
-    workers = options.job_count, options.hosts_path, options.executor
+    workers = options.job_count, bind_hosts(options.hosts_path), options.executor
     with claim_directory(directory, "sweep", OUTPUT_NAMES):
         with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
             grid = _Grid(scenario, runner, variants, samples)

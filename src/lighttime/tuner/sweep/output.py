@@ -17,15 +17,15 @@ from lighttime.analysis.report.figures import (
 )
 from lighttime.analysis.report.page import Callout, Chart, Level, Page, Section, render_page
 from lighttime.analysis.text_table import TextTable, escape_controls
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.selection import MIN_RANDOM_SAMPLE_COUNT, select_best
 from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.plan.file_system import replace_file
 from lighttime.plan.units import format_count
+from lighttime.replay.log import archive_outputs
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.selection import MIN_RANDOM_SAMPLE_COUNT, select_best
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.output.tables import summarize_outcomes
 from lighttime.tuner.sweep.result import Margin, SweepResult, Variant, describe_variant
-from lighttime.tuner.trials.log import archive_outputs
 
 FRAME_NAME: Final = "sweep.parquet"
 TABLE_NAME: Final = "sweep.txt"

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import polars as pl
 
-from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.errors import InputError
-from lighttime.tuner.trials.runner import check_worker_options
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.runner import check_worker_options
 
 Variant = tuple[tuple[str, str], ...]  # each varied key with its value
 

@@ -1,1 +1,1 @@
-"""Parallel, resumable in-process replays."""
+"""What only the tuner adds to the replay service: hosts, node processes and other software."""

@@ -5,15 +5,13 @@ import shutil
 import time
 import warnings
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Final
 
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.trial.digests import compute_context_digest, compute_plugin_digest
-from lighttime.analysis.trial.first_misses import find_first_misses, find_interval_end
-from lighttime.analysis.trial.recorded import measure_run
-from lighttime.analysis.trial.replay import ReplayLimits, TrialResult
+from lighttime.analysis.metrics.first_misses import find_first_misses, find_interval_end
+from lighttime.analysis.metrics.recorded_outcome import measure_run
 from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.launch.status import RunStatus
@@ -22,6 +20,8 @@ from lighttime.cluster.manifest import RunError, read_manifest
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
+from lighttime.replay.digests import compute_context_digest, compute_plugin_digest
+from lighttime.replay.simulation import ReplayLimits, TrialResult
 from lighttime.scenario.run_config import RunConfig
 
 # The first runs of the scenario itself, with and without corrections. Either can confirm a result.
@@ -140,6 +140,9 @@ class ProcessDriver:
             return self._measure_trial(run_config, limits, run_directory)
         finally:
             shutil.rmtree(run_directory, ignore_errors=True)  # a failed run can fill the disk
+
+    def stop_at_misses(self) -> "ProcessDriver":
+        return replace(self, stops_at_miss=True)
 
     def _measure_trial(
         self, run_config: RunConfig, limits: ReplayLimits, run_directory: Path

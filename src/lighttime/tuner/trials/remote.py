@@ -1,7 +1,11 @@
 """Sends trials to a host, which draws the sample and builds the routing tables itself."""
 
+import contextlib
+import tempfile
 import zlib
-from concurrent.futures import Executor, Future
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
@@ -9,12 +13,17 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from lighttime.analysis.trial.digests import compute_plugin_digest, compute_source_digest
-from lighttime.analysis.trial.replay import ReplayLimits, TrialResult
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.remote.trials import TrialHost
-from lighttime.tuner.trials.samples import SampleModel
-from lighttime.tuner.trials.worker import Trial
+from lighttime.cluster.remote.trial_server import HOST_MEMORY_SHARE
+from lighttime.cluster.remote.trials import TrialHost, open_trial_hosts
+from lighttime.plan.constants import UNLIMITED
+from lighttime.replay.digests import compute_plugin_digest, compute_source_digest
+from lighttime.replay.pools import WorkerPool
+from lighttime.replay.runner import Hosts
+from lighttime.replay.samples import SampleModel
+from lighttime.replay.simulation import ReplayLimits, TrialResult
+from lighttime.replay.worker import Trial
+from lighttime.tuner.trials.target_samples import TargetSampleModel
 
 _MODEL_NAME: Final = "model"
 
@@ -42,13 +51,30 @@ def save_model(model: SampleModel, directory: Path) -> None:
 
 def load_model(directory: Path) -> SampleModel:
     encoded = zlib.decompress((directory / _MODEL_NAME).read_bytes())
-    return msgspec.msgpack.decode(encoded, type=SampleModel, dec_hook=_decode_array)
+    return msgspec.msgpack.decode(encoded, type=TargetSampleModel, dec_hook=_decode_array)
 
 
-def submit_remote_trial(
-    executor: Executor, host: TrialHost, model_directory: Path, trial: Trial, limits: ReplayLimits
-) -> Future[TrialResult]:
-    return executor.submit(_run_remote_trial, host, model_directory, trial, limits)
+@contextlib.contextmanager
+def _open_host_pools(
+    hosts_path: Path, model: SampleModel, job_count: int | None
+) -> Iterator[list[WorkerPool]]:
+    """Yield a pool for each host, by descending core speed. A trial occupies one thread here."""
+    with contextlib.ExitStack() as resources, open_trial_hosts(hosts_path) as hosts:
+        directory = Path(resources.enter_context(tempfile.TemporaryDirectory("", "lighttime-")))
+        save_model(model, directory)
+        pools = []
+        for host in sorted(hosts, key=lambda host: -host.machine.core_speed):
+            core_count = min(job_count or UNLIMITED, host.machine.core_count)
+            executor = resources.enter_context(ThreadPoolExecutor(core_count))
+            submit_trial = partial(executor.submit, partial(_run_remote_trial, host, directory))
+            memory_bytes = int(HOST_MEMORY_SHARE * host.machine.memory_bytes)
+            pools.append(WorkerPool(submit_trial, core_count, memory_bytes, host))
+        yield pools
+
+
+def bind_hosts(hosts_path: Path | str | None) -> Hosts | None:
+    """Return the `hosts` argument of the replay service for the hosts file at `hosts_path`."""
+    return partial(_open_host_pools, Path(hosts_path)) if hosts_path else None
 
 
 def _run_remote_trial(

@@ -6,11 +6,11 @@ from typing import Final
 
 import msgspec
 
-from lighttime.analysis.trial.digests import compute_plugin_digest, compute_source_digest
-from lighttime.analysis.trial.replay import TrialResult
 from lighttime.plan.garbage_collection import reduce_garbage_collection
 from lighttime.protocol.routing import factory
-from lighttime.tuner.trials import worker
+from lighttime.replay import worker
+from lighttime.replay.digests import compute_plugin_digest, compute_source_digest
+from lighttime.replay.simulation import TrialResult
 from lighttime.tuner.trials.remote import TrialArguments, load_model
 
 _SOURCE_DIGEST: Final = compute_source_digest()

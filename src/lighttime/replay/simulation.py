@@ -7,12 +7,13 @@ from typing import Final
 
 import msgspec
 
-from lighttime.analysis.trial.meter import OutcomeMeter
-from lighttime.analysis.trial.outcome import FirstMisses, Outcome
 from lighttime.emulator.in_process import Simulation
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.plan.memory import get_resident_bytes
+from lighttime.replay.deliveries import Deliveries
+from lighttime.replay.meter import OutcomeMeter
+from lighttime.replay.outcome import FirstMisses, Outcome
 from lighttime.scenario.run_config import RunConfig
 
 MAX_TIMEOUT: Final = 1e8  # seconds; within the range of `setitimer`
@@ -36,6 +37,7 @@ class TrialResult(msgspec.Struct, frozen=True):
     outcome: Outcome | None = None
     error: str = ""
     first_misses: FirstMisses | None = None  # only of a replay that was to stop at them
+    deliveries: Deliveries | None = None  # only with `outcome`, and on request
 
 
 def _exceeds_memory(limit: int | None) -> bool:
@@ -81,9 +83,13 @@ def _run_steps(
     return TrialResult(time.monotonic() - start_time, burst_count, simulation.now, is_out_of_memory)
 
 
-def measure_replay(run_config: RunConfig, limits: ReplayLimits) -> TrialResult:
-    meter = OutcomeMeter(run_config)
+def measure_replay(
+    run_config: RunConfig, limits: ReplayLimits, *, records_deliveries: bool = False
+) -> TrialResult:
+    meter = OutcomeMeter(run_config, records_deliveries=records_deliveries)
     result = stream_replay(run_config, limits, meter.add_rows, DRAIN_INTERVAL)
     if result.plan_time < run_config.plan.end:
         return result
-    return msgspec.structs.replace(result, outcome=meter.build_outcome())
+    return msgspec.structs.replace(
+        result, outcome=meter.build_outcome(), deliveries=meter.build_deliveries()
+    )

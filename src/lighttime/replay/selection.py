@@ -4,10 +4,10 @@ import math
 from collections.abc import Iterable, Sequence
 from typing import Final
 
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.ranking import Comparison
 from lighttime.plan.model import ContactTable
 from lighttime.plan.settings import Settings
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.ranking import Comparison
 from lighttime.scenario.model import ErrorModel
 
 _SIGNIFICANCE_LEVEL: Final = 0.05

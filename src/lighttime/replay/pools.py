@@ -3,11 +3,19 @@
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from typing import Protocol
 
-from lighttime.analysis.trial.replay import ReplayLimits, TrialResult
-from lighttime.cluster.remote.trials import TrialHost
 from lighttime.plan.constants import UNLIMITED
-from lighttime.tuner.trials.worker import Trial
+from lighttime.replay.simulation import ReplayLimits, TrialResult
+from lighttime.replay.worker import Trial
+
+
+class Host(Protocol):
+    name: str
+    is_lost: bool
+
+    def mark_lost(self) -> None:
+        """Set `is_lost` until the host answers again."""
 
 
 @dataclass(eq=False)
@@ -17,7 +25,7 @@ class WorkerPool:
     submit_trial: Callable[[Trial, ReplayLimits], Future[TrialResult]]
     core_count: int = 1
     memory_bytes: int = UNLIMITED
-    host: TrialHost | None = None
+    host: Host | None = None
     running_loads: list[float] = field(default_factory=list)  # `Trial.load` of each running trial
 
     def has_free_core(self) -> bool:

@@ -10,15 +10,15 @@ from typing import Final
 
 import msgspec
 
-from lighttime.analysis.trial.digests import (
+from lighttime.plan.errors import InputError
+from lighttime.replay.digests import (
     compute_context_digest,
     compute_digest,
     compute_plugin_digest,
 )
-from lighttime.analysis.trial.replay import TrialResult
-from lighttime.plan.errors import InputError
-from lighttime.tuner.trials.samples import SampleModel
-from lighttime.tuner.trials.worker import Trial
+from lighttime.replay.samples import SampleModel
+from lighttime.replay.simulation import TrialResult
+from lighttime.replay.worker import Trial
 
 FORMAT_VERSION: Final = 3
 TRIAL_LOG_NAME: Final = "trials.jsonl"

@@ -6,9 +6,6 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from lighttime.analysis.trial.cancellations import CancelledSubmissions
-from lighttime.analysis.trial.missed_traffic import MissedTrafficMeter
-from lighttime.analysis.trial.outcome import ClassOutcome, Outcome, Pass, list_flow_classes
 from lighttime.ledger.schema import (
     COMMIT,
     CRASH,
@@ -24,6 +21,10 @@ from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import MILLISECOND, NEVER, PRIORITY_NAMES
 from lighttime.plan.model import IntArray
 from lighttime.plan.submissions import SubmissionIndex
+from lighttime.replay.cancellations import CancelledSubmissions
+from lighttime.replay.deliveries import Deliveries
+from lighttime.replay.missed_traffic import MissedTrafficMeter
+from lighttime.replay.outcome import ClassOutcome, Outcome, Pass, list_flow_classes
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.run_config import RunConfig
 
@@ -50,7 +51,7 @@ def stack_rows(ledgers: list[bytes]) -> tuple[IntArray, IntArray]:
 
 
 class OutcomeMeter:
-    def __init__(self, run_config: RunConfig) -> None:
+    def __init__(self, run_config: RunConfig, *, records_deliveries: bool = False) -> None:
         self._plan = plan = run_config.plan
         self._submissions = SubmissionIndex(plan.flows)
         flow_classes = list_flow_classes(plan)
@@ -62,6 +63,8 @@ class OutcomeMeter:
             self._totals[index, :2] += flow.count_submissions(plan.end), flow.count_bytes(plan.end)
         counts = [flow.count_submissions(plan.end) for flow in plan.flows]
         self._undelivered_counts = np.array(counts, np.int64)
+        self._offsets = np.append(0, self._undelivered_counts.cumsum())
+        self._delivery_times = np.full(sum(counts), NEVER) if records_deliveries else None
         self._missed_traffic = MissedTrafficMeter(plan)
         self._histograms = np.zeros((len(self._classes), _BUCKET_COUNT), np.int64)
         self._max_latency = np.zeros(len(self._classes), np.int64)
@@ -119,6 +122,8 @@ class OutcomeMeter:
             is_kept = ~self._cancelled.contains(flows, numbers)
             rows, flows, numbers = rows[is_kept], flows[is_kept], numbers[is_kept]
         np.subtract.at(self._undelivered_counts, flows, 1)
+        if self._delivery_times is not None:
+            self._delivery_times[self._offsets[flows] + numbers] = records["time"][rows]
         submissions = self._submissions.find_submissions(flows, numbers)
         classes, latency = self._class_indexes[flows], records["time"][rows] - submissions.time
         late = (latency > submissions.deadline).astype(np.int64)
@@ -188,6 +193,13 @@ class OutcomeMeter:
         values.append(min(NEVER, int(self._lateness[indexes].sum()) * MILLISECOND))
         values.append(int(self._late_share_sums[indexes].sum()) * _SHARE_UNIT)
         return ClassOutcome(name, priority, *values)
+
+    def build_deliveries(self) -> Deliveries | None:
+        """Call this after `build_outcome`."""
+        if self._delivery_times is None:
+            return None
+        names = [flow.name for flow in self._plan.flows]
+        return Deliveries.encode_times(names, self._offsets, self._delivery_times)
 
     def build_outcome(self) -> Outcome:
         while self._deferred_deliveries:

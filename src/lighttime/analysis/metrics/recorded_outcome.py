@@ -9,12 +9,12 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.trial.meter import MEASURED_KINDS, OutcomeMeter
-from lighttime.analysis.trial.outcome import Outcome
 from lighttime.ledger.columns import LedgerError
 from lighttime.ledger.row_reader import read_rows
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
+from lighttime.replay.meter import MEASURED_KINDS, OutcomeMeter
+from lighttime.replay.outcome import Outcome
 
 _MAX_THREAD_COUNT: Final = 16  # each holds about 100 MB
 

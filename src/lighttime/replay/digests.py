@@ -22,7 +22,7 @@ def _encode_array(array: object) -> bytes:
 @functools.cache
 def compute_source_digest() -> str:
     """Identify the package's code: a result is valid only for the code that produced it."""
-    sources = sorted(Path(__file__).parents[2].rglob("*.py"))
+    sources = sorted(Path(__file__).parents[1].rglob("*.py"))
     return compute_digest([source.read_bytes() for source in sources])
 
 

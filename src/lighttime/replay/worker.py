@@ -8,20 +8,17 @@ import signal
 import threading
 import traceback
 from dataclasses import replace
-from functools import reduce
-from typing import Final
+from functools import partial, reduce
+from typing import Final, Protocol
 
 import msgspec
 
-from lighttime.analysis.trial.replay import ReplayLimits, TrialResult, measure_replay
 from lighttime.plan.settings import Settings
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.simulation import ReplayLimits, TrialResult, measure_replay
 from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import Change, change_scenario, change_settings
 from lighttime.scenario.run_config import RunConfig
-from lighttime.tuner.export.variants import list_variants
-from lighttime.tuner.search.targets import TARGET_MODELS, build_target_config
-from lighttime.tuner.trials.processes import ProcessDriver
-from lighttime.tuner.trials.samples import Sample, SampleModel
 
 MIN_COLLECTED_SECONDS: Final = 0.5  # a shorter trial leaves its garbage to automatic collection
 
@@ -31,7 +28,8 @@ class Trial(msgspec.Struct, frozen=True):
     sample: Sample
     plan_changes: tuple[Change, ...] = ()
     is_written: bool = False  # replay the files that the user would get
-    variant_index: int | None = None  # in `list_variants`
+    variant_index: int | None = None  # see `SampleModel.resolve_scenario`
+    records_deliveries: bool = False  # fill `TrialResult.deliveries`
 
     @property
     def load(self) -> float:
@@ -40,13 +38,29 @@ class Trial(msgspec.Struct, frozen=True):
         return math.prod(change.load for change in changes if change)
 
 
+class TrialDriver(Protocol):
+    """Replaces the in-process driver."""
+
+    def run_trial(self, run_config: RunConfig, limits: ReplayLimits) -> TrialResult: ...
+
+    def stop_at_misses(self) -> "TrialDriver":
+        """Return a driver whose trials end after their first misses."""
+
+
 def list_trials(
-    settings: Settings, samples: list[Sample], changes: tuple[Change, ...] = ()
+    settings: Settings,
+    samples: list[Sample],
+    changes: tuple[Change, ...] = (),
+    *,
+    records_deliveries: bool = False,
 ) -> list[Trial]:
     settings = change_settings(settings, changes)
     plan_changes = tuple(change for change in changes if change.affects_plan)
     is_written = any(change.needs_scenario for change in changes)
-    return [Trial(settings, sample, plan_changes, is_written) for sample in samples]
+    return [
+        Trial(settings, sample, plan_changes, is_written, None, records_deliveries)
+        for sample in samples
+    ]
 
 
 def initialize_worker() -> None:
@@ -75,29 +89,15 @@ def build_trial_model(model: SampleModel, trial: Trial) -> SampleModel:
 
 def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:
     scenario = build_trial_model(model, trial).build_scenario(trial.sample)
-    if trial.variant_index is not None:
-        variant = list_variants(scenario)[trial.variant_index]
-        scenario = variant.scenario
-        return build_target_config(scenario, scenario.settings, model.target, variant.has_waits)
-    return build_target_config(scenario, scenario.settings, model.target)
-
-
-def list_variant_trials(model: SampleModel, trials: list[Trial]) -> list[tuple[Trial, str]]:
-    """Return each of `trials` in each variant of `model.target`, with the variant's condition."""
-    return [
-        (msgspec.structs.replace(trial, variant_index=index), variant.condition)
-        for trial in (trials if model.target in TARGET_MODELS else ())
-        for index, variant in enumerate(
-            list_variants(build_trial_model(model, trial).build_scenario(trial.sample))
-        )
-    ]
+    return model.resolve_scenario(scenario, trial.variant_index)
 
 
 def run_trial(
-    model: SampleModel, trial: Trial, driver: ProcessDriver | None, limits: ReplayLimits
+    model: SampleModel, trial: Trial, driver: TrialDriver | None, limits: ReplayLimits
 ) -> TrialResult:
-    """Replay `trial` in this process, or on the node processes of `driver`."""
-    measure_trial = driver.run_trial if driver else measure_replay
+    """Replay `trial` in this process, or on `driver`."""
+    measure_in_process = partial(measure_replay, records_deliveries=trial.records_deliveries)
+    measure_trial = driver.run_trial if driver else measure_in_process
     try:
         result = measure_trial(build_trial_config(model, trial), limits)
     except Exception:

@@ -2,9 +2,9 @@
 
 import msgspec
 
-from lighttime.analysis.trial.missed_traffic import MissedRange
 from lighttime.plan.model import Plan
 from lighttime.plan.name_classes import MAX_CLASS_COUNT, classify_names
+from lighttime.replay.missed_traffic import MissedRange
 
 
 class ClassOutcome(msgspec.Struct, frozen=True):

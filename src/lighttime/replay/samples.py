@@ -20,7 +20,8 @@ from lighttime.scenario.intervals import (
     select_rows,
 )
 from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
-from lighttime.tuner.search.targets import Target
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import RunConfig
 
 Outages = tuple[IntArray, IntArray, IntArray]  # `offsets`, `start` and `end` of `remove_windows`
 _MEASURED_COLUMNS: Final = ("delay", "rate", "loss")
@@ -67,7 +68,6 @@ class SampleModel:
     # For some classes of links: their indexes, and what replaces the scenario's error model.
     error_models: list[tuple[list[int], ErrorModel]] = field(default_factory=list)
     measured_outages: list[Outages] = field(default_factory=list)  # per run
-    target: Target = "lighttime"  # the software whose link timing the trials have
     # Like `contacts`, from the start of the scenario itself. Samples have its faults instead.
     pilot_contacts: ContactTable | None = None
     # Per run: the planned time in which its rate differed from that in `contacts`.
@@ -149,21 +149,28 @@ class SampleModel:
             usable = scenario.plan.contacts  # added passes can reallocate antennas
             contacts = overlay_contacts(usable, contacts)
             contacts, _ = clip_to_windows(contacts, usable.offsets, usable.start, usable.end)
-        return SampleModel(
-            scenario,
-            contacts,
-            [
+        return replace(
+            self,
+            scenario=scenario,
+            contacts=contacts,
+            error_models=[
                 (np.flatnonzero(np.isin(links, members)).tolist(), error_model)
                 for members, error_model in self.error_models
             ],
-            [(offsets[[*links, -1]], start, end) for offsets, start, end in self.measured_outages],
-            self.target,
+            measured_outages=[
+                (offsets[[*links, -1]], start, end) for offsets, start, end in self.measured_outages
+            ],
+            pilot_contacts=None,
             measured_rates=[*map(select_links, self.measured_rates)],
         )
 
     def build_scenario(self, sample: Sample) -> Scenario:
         scenario = replace(self.scenario, actual=self._sample_contacts(sample), seed=sample.seed)
         return change_scenario(scenario, sample.stress) if sample.stress else scenario
+
+    def resolve_scenario(self, scenario: Scenario, variant_index: int | None) -> RunConfig:
+        """Return the input of a replay of `scenario`. Only other software has variants."""
+        return build_run_config(scenario, payload_mode="virtual")
 
     def draw_samples(self, seed: int, purpose: str, count: int) -> list[Sample]:
         """Return `count` samples, or the only one. Each `purpose` has its own sequence."""

@@ -3,8 +3,8 @@
 import contextlib
 import math
 import multiprocessing
+import os
 import signal
-import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -16,28 +16,23 @@ from concurrent.futures import (
     ThreadPoolExecutor,
     wait,
 )
-from dataclasses import replace
-from functools import partial
 from multiprocessing import forkserver, resource_tracker
 from numbers import Integral
 from pathlib import Path
 from typing import Final, TypeVar
 
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.replay import MAX_TIMEOUT, ReplayLimits, TrialResult
-from lighttime.cluster.local.resources import describe_machine
-from lighttime.cluster.remote.trial_server import HOST_MEMORY_SHARE
-from lighttime.cluster.remote.trials import open_trial_hosts
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.errors import InputError
+from lighttime.plan.memory import get_available_bytes
 from lighttime.plan.units import describe_size
-from lighttime.tuner.trials import worker
-from lighttime.tuner.trials.log import TrialLog
-from lighttime.tuner.trials.pools import PoolAllocator, Reservation, WorkerPool
-from lighttime.tuner.trials.processes import ProcessDriver
-from lighttime.tuner.trials.remote import save_model, submit_remote_trial
-from lighttime.tuner.trials.samples import SampleModel
-from lighttime.tuner.trials.worker import Trial
+from lighttime.replay import worker
+from lighttime.replay.log import TrialLog
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.pools import PoolAllocator, Reservation, WorkerPool
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.simulation import MAX_TIMEOUT, ReplayLimits, TrialResult
+from lighttime.replay.worker import Trial, TrialDriver, list_trials
+from lighttime.scenario.changes import Change
 
 MEMORY_SHARE: Final = 0.7  # of the available memory, for all local trials together
 WORKER_BASE_MEMORY: Final = 400_000_000
@@ -46,6 +41,9 @@ ABORT_TIMEOUT: Final = 2  # seconds after a deadline for which a batch awaits it
 TIMING_SECONDS: Final = 10
 POLL_INTERVAL: Final = 0.2  # seconds between checks for a returned host, a deadline or a stop
 _R = TypeVar("_R")
+
+# Opens the pools of other machines, for a model and at most a number of trials per machine.
+Hosts = Callable[[SampleModel, int | None], contextlib.AbstractContextManager[list[WorkerPool]]]
 
 
 class Observer:
@@ -79,7 +77,7 @@ def create_pool(
     executor: Executor,
     core_count: int = 1,
     memory_bytes: int = UNLIMITED,
-    driver: ProcessDriver | None = None,
+    driver: TrialDriver | None = None,
 ) -> WorkerPool:
     def submit_trial(trial: Trial, limits: ReplayLimits) -> Future[TrialResult]:
         return executor.submit(worker.run_trial, model, trial, driver, limits)
@@ -104,7 +102,7 @@ class TrialRunner:
     ) -> None:
         self.model = model
         self.observer = observer
-        self.process_driver: ProcessDriver | None = None
+        self.process_driver: TrialDriver | None = None
         self._log = log
         self._allocator = allocator
         self._is_inline = is_inline
@@ -140,17 +138,16 @@ class TrialRunner:
     def get_result(self, trial: Trial) -> TrialResult:
         return self._log.results.get(self._log.compute_key(trial), TrialResult())
 
-    def select_driver(self, trial: Trial, directory: Path, max_seconds: float) -> None:
-        """Use node processes if `trial` would take longer in-process than `max_seconds`."""
+    def select_driver(self, trial: Trial, driver: TrialDriver, max_seconds: float) -> None:
+        """Use `driver` if `trial` would take longer in-process than `max_seconds`."""
         self.observer.show_progress("Timing a replay", 0, 1)
         result = worker.run_trial(self.model, trial, None, ReplayLimits(TIMING_SECONDS))
         if result.seconds * self.model.scenario.plan.end > max_seconds * result.plan_time:
-            seed = self.model.scenario.seed
-            self.set_driver(ProcessDriver(directory, seed, self.observer.show_message))
+            self.set_driver(driver)
         elif result.outcome and not self.get_result(trial).outcome:
             self._log_result(self._log.compute_key(trial), result)
 
-    def set_driver(self, driver: ProcessDriver) -> None:
+    def set_driver(self, driver: TrialDriver) -> None:
         self.process_driver, self._is_inline = driver, True
         self._allocator = PoolAllocator([create_pool(self.model, InlineExecutor(), driver=driver)])
 
@@ -163,7 +160,7 @@ class TrialRunner:
         is_timeout = not (result.plan_time or result.error)
         if self.process_driver and is_timeout and seconds > 2 * result.seconds:
             self.observer.show_progress(label, 0, 1)
-            driver = replace(self.process_driver, stops_at_miss=True)
+            driver = self.process_driver.stop_at_misses()
             result = worker.run_trial(self.model, trial, driver, ReplayLimits(seconds))
             self._log_result(key := self._log.compute_key(trial), result)
             self._report_errors([key])
@@ -222,6 +219,23 @@ class TrialRunner:
         results = map(self.get_result, trials)
         return [item.outcome if item.burst_count <= max_burst_count else None for item in results]
 
+    def replay_changes(
+        self,
+        label: str,
+        changes: Sequence[Sequence[Change]],
+        samples: Sequence[Sample],
+        *,
+        records_deliveries: bool = False,
+    ) -> list[list[TrialResult]]:
+        """Return each sample's result for each combination of `changes` to the scenario."""
+        settings = self.model.scenario.settings
+        batches = [
+            list_trials(settings, [*samples], (*items,), records_deliveries=records_deliveries)
+            for items in changes
+        ]
+        self.run_trials(label, [trial for trials in batches for trial in trials])
+        return [[*map(self.get_result, trials)] for trials in batches]
+
     def _is_final(self, key: str, max_burst_count: int) -> bool:
         result = self._log.results.get(key, TrialResult())
         return bool(result.outcome or result.error or result.burst_count > max_burst_count)
@@ -266,7 +280,7 @@ class TrialRunner:
             if not host.is_lost:
                 host.mark_lost()
                 self.observer.show_message(
-                    f"warning: host {host.entry.name} is lost: {error}; its running trials are "
+                    f"warning: host {host.name} is lost: {error}; its running trials are "
                     "repeated, and it gets new ones when it answers again"
                 )
             self._pending = {key: trial} | self._pending
@@ -338,43 +352,26 @@ def check_worker_options(
 
 
 @contextlib.contextmanager
-def _open_host_pools(
-    model: SampleModel, hosts_path: Path, job_count: int | None
-) -> Iterator[list[WorkerPool]]:
-    """Yield a pool for each host, by descending core speed. A trial occupies one thread here."""
-    with contextlib.ExitStack() as resources, open_trial_hosts(hosts_path) as hosts:
-        directory = Path(resources.enter_context(tempfile.TemporaryDirectory("", "lighttime-")))
-        save_model(model, directory)
-        pools = []
-        for host in sorted(hosts, key=lambda host: -host.machine.core_speed):
-            core_count = min(job_count or UNLIMITED, host.machine.core_count)
-            executor = resources.enter_context(ThreadPoolExecutor(core_count))
-            submit_trial = partial(submit_remote_trial, executor, host, directory)
-            memory_bytes = int(HOST_MEMORY_SHARE * host.machine.memory_bytes)
-            pools.append(WorkerPool(submit_trial, core_count, memory_bytes, host))
-        yield pools
-
-
-@contextlib.contextmanager
 def open_runner(
     model: SampleModel,
     directory: Path | None,
     observer: Observer,
     job_count: int | None = None,
-    hosts_path: Path | str | None = None,
+    hosts: Hosts | None = None,
     executor: Executor | None = None,
 ) -> Iterator[TrialRunner]:
     """`job_count` limits the concurrent trials per machine or in `executor`; default: the cores."""
-    machine = describe_machine(directory or Path())
-    memory_bytes = UNLIMITED if executor else int(MEMORY_SHARE * machine.memory_bytes)
+    memory_bytes = UNLIMITED if executor else int(MEMORY_SHARE * get_available_bytes())
     contact_count = len(model.scenario.plan.contacts.start)
     min_trial_bytes = WORKER_BASE_MEMORY + WORKER_MEMORY_PER_CONTACT * contact_count
-    core_count = min(job_count or machine.core_count, max(1, memory_bytes // min_trial_bytes))
+    core_count = min(
+        job_count or len(os.sched_getaffinity(0)), max(1, memory_bytes // min_trial_bytes)
+    )
     with contextlib.ExitStack() as resources:
         local_executor = executor or resources.enter_context(_open_process_pool(core_count))
         pools = [create_pool(model, local_executor, core_count, memory_bytes)]
-        if hosts_path:
-            pools += resources.enter_context(_open_host_pools(model, Path(hosts_path), job_count))
+        if hosts:
+            pools += resources.enter_context(hosts(model, job_count))
         runner = TrialRunner(
             model,
             TrialLog(directory, model),

@@ -7,9 +7,9 @@ from operator import attrgetter
 from statistics import fmean, geometric_mean
 from typing import Final
 
-from lighttime.analysis.trial.outcome import ClassOutcome, Outcome
 from lighttime.plan.constants import PRIORITY_NAMES, SECOND
 from lighttime.plan.units import describe_duration, describe_size
+from lighttime.replay.outcome import ClassOutcome, Outcome
 
 MIN_DELIVERY_GAIN: Final = 0.02
 MIN_LATENCY_GAIN: Final = 0.05

@@ -5,12 +5,12 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.trial.outcome import FirstMisses
-from lighttime.analysis.trial.recorded import scan_ledger
+from lighttime.analysis.metrics.recorded_outcome import scan_ledger
 from lighttime.ledger import schema
 from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.model import IntArray
+from lighttime.replay.outcome import FirstMisses
 
 INTERVAL_COUNT: Final = 64  # per plan
 _SEQUENCE_BITS: Final = 32

@@ -1,1 +1,0 @@
-"""In-process replays that are measured as they run, and keep no ledger."""
