@@ -4,6 +4,7 @@ import pytest
 
 from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.explain.causes import list_findings
+from lighttime.scenario.generators.failures import generate_relay_overflow
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.finished_runs import create_run, list_run_changes
@@ -48,7 +49,7 @@ def test_relay_that_fills_later_is_not_the_cause(run_network, title, direction_c
     run = run_network(contacts, flows, storage={"relay": 500_000}, **options)
     assert [(item.advice.title, item.sizes.total()) for item in list_findings(run, 3)] == [
         (title, 1000),
-        ("Relay overflow at relay", 0),
+        ("Full relay store at relay", 0),
     ]
 
 
@@ -195,3 +196,18 @@ def test_promptly_repaired_loss_does_not_explain_an_overload(run_network):
     first, *others = list_findings(run, 9)
     assert first.advice.title == "Insufficient contact capacity on a->b"
     assert sum(finding.sizes.total() for finding in others) <= 1_000_000  # of 28 MB
+
+
+def test_full_store_without_a_loss_is_not_an_overflow(run_network):
+    contacts = [*both_ways("a", "relay", 0, 3000), *both_ways("relay", "b", 1000, 3000)]
+    flows = [make_flow("a", "b", count=100, size=10_000)]
+    run = run_network(contacts, flows, storage={"relay": 500_000})
+    assert count_undelivered(run) == 0
+    assert [item.advice.title for item in list_findings(run, 3)] == ["Full relay store at relay"]
+
+
+def test_built_in_overflow_shows_its_full_store_and_outage_without_replays(tmp_path):
+    run_config = build_run_config(generate_relay_overflow(scale=0.001), payload_mode="virtual")
+    advice = list_findings(create_run(tmp_path, run_config), 3, replay_seconds=0)[-1].advice
+    assert advice.title == "Full relay store at relay"
+    assert advice.evidence[-1].startswith("relay->station was down for 5.96 d")

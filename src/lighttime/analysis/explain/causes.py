@@ -184,7 +184,8 @@ def _list_observations(run: FinishedRun, diagnoses: list[Diagnosis]) -> Iterator
     )
     if Failure.RELAY_OVERFLOW not in failures and (relay := next(full_relays, None)) is not None:
         evidence = describe_full_sender(run, relay, -1, run.reached_time)
-        advice = Advice(f"Relay overflow at {run.get_name(relay)}", evidence)
+        # Only a replay shows an overflow, which is a full store that cost delivery or time.
+        advice = Advice(f"Full relay store at {run.get_name(relay)}", evidence)
         yield Finding(Diagnosis(Failure.RELAY_OVERFLOW, relay), advice)
 
 
