@@ -43,6 +43,19 @@ def test_load_scales_the_bytes_of_every_flow_within_its_period(load):
     assert scaled_flows[0].size == 500
 
 
+def test_list_at_a_higher_load_has_at_least_the_same_bytes_of_each_row():
+    sizes = np.random.default_rng(0).lognormal(10, 1.5, 20).astype(int)
+    plan = make_run_config(CONTACTS, [make_flow("a", "b", submissions=[*enumerate(sizes)])]).plan
+    previous_sizes = np.zeros(len(sizes))
+    for load in np.arange(1, 300) / 100:
+        rows = scale_traffic(plan, load).flows[0].submissions
+        row_sizes = np.bincount(rows.times // SECOND, rows.sizes, len(sizes))
+        assert (row_sizes >= previous_sizes).all()
+        assert row_sizes.sum() == round(load * sizes.sum())
+        assert np.count_nonzero(rows.sizes != sizes[rows.times // SECOND]) <= 1
+        previous_sizes = row_sizes
+
+
 @pytest.mark.parametrize("load", [0, -1, float("nan"), float("inf"), 1e12])
 def test_invalid_load_is_refused(load):
     with pytest.raises(InputError, match="load"):

@@ -119,10 +119,8 @@ def make_random_lists(random):
     return make_scenario(contacts, flows, storage=storage, non_transit=["rover", "lander"])
 
 
-FITS_BY_CHANCE = pytest.mark.xfail(strict=True, reason="journal/bugs/list-fits-above-limit.md")
-
-
-@pytest.mark.parametrize("seed", [1000, 1001, 1002, pytest.param(1055, marks=FITS_BY_CHANCE)])
+@pytest.mark.parametrize("seed", [1000, 1001, 1002, 1055])
 def test_list_does_not_fit_just_above_its_limit(seed):
     scenario = make_random_lists(Random(seed))
-    assert not is_delivered(scenario, 1.01 * parse_limit(assess_scenario(scenario).bottleneck))
+    limit = parse_limit(assess_scenario(scenario).bottleneck)
+    assert not any(is_delivered(scenario, factor * limit) for factor in (1, 1.01, 1.02, 1.04))

@@ -14,8 +14,9 @@ from lighttime.plan.model import Flow, IntArray, Plan, SubmissionList
 MAX_FLOW_SUBMISSIONS: Final = 10**9
 MAX_LISTED_SUBMISSIONS: Final = 10**8
 MAX_SUBMISSION_SIZE: Final = 10**12
-# The relative error in a flow's bytes that `scale_traffic` accepts in order to keep the sizes.
+# The relative error in a periodic flow's bytes that `scale_traffic` accepts to keep the sizes.
 _LOAD_TOLERANCE: Final = 0.01
+_GOLDEN_RATIO: Final = (math.sqrt(5) - 1) / 2
 
 
 class Submissions(NamedTuple):
@@ -88,25 +89,37 @@ def attach_submissions(flow: Flow, rows: SubmissionList) -> Flow:
     )
 
 
-def _compute_size_factor(expected_size: float, actual_size: float) -> float:
-    factor = expected_size / actual_size
-    return 1.0 if abs(factor - 1) <= _LOAD_TOLERANCE else factor
+def _scale_list(rows: SubmissionList, load: float) -> SubmissionList:
+    """Return `load` times the bytes of `rows`. The result contains that of every lower `load`.
+
+    After the whole multiples, rows are added in one order, of which each prefix is spread over the
+    list. The last one is truncated.
+    """
+    count, total_size = len(rows.sizes), int(rows.sizes.sum())
+    whole_count, extra_size = divmod(max(1, round(load * total_size)), total_size)
+    order = (np.arange(count) * _GOLDEN_RATIO % 1).argsort()
+    ends = rows.sizes[order].cumsum()
+    added = order[ends - rows.sizes[order] < extra_size]
+    copy_counts = np.full(count, whole_count)
+    copy_counts[added] += 1
+    scaled = rows.select_rows(np.arange(count).repeat(copy_counts))
+    if len(added):
+        scaled.sizes[copy_counts[: added[-1] + 1].sum() - 1] -= ends[len(added) - 1] - extra_size
+    return scaled
 
 
 def _scale_flow(flow: Flow, load: float) -> Flow:
     count = flow.count_submissions(flow.end)
     if not count or flow.is_backlog:
         return flow
-    scaled_count = max(1, round(count * load))
     if flow.submissions:
-        rows = flow.submissions.select_rows(np.arange(scaled_count) * count // scaled_count)
-        factor = _compute_size_factor(load * flow.count_bytes(flow.end), rows.sizes.sum())
-        sizes = np.maximum(1, np.rint(rows.sizes * factor)).astype(np.int64)
-        return attach_submissions(flow, structs.replace(rows, sizes=sizes))
+        rows = flow.submissions.select_rows(slice(count))
+        return attach_submissions(flow, _scale_list(rows, load))
     duration = min(count * flow.interval, flow.end - flow.start)
-    scaled_count = min(scaled_count, duration)
+    scaled_count = min(max(1, round(count * load)), duration)
     interval = duration // scaled_count
-    factor = _compute_size_factor(load * count, scaled_count)
+    factor = load * count / scaled_count
+    factor = 1.0 if abs(factor - 1) <= _LOAD_TOLERANCE else factor
     return structs.replace(
         flow,
         end=flow.start + scaled_count * interval,
@@ -119,9 +132,8 @@ def _scale_flow(flow: Flow, load: float) -> Flow:
 def scale_traffic(plan: Plan, load: float) -> Plan:
     """Return `plan` with `load` times the bytes in each flow, over the same period.
 
-    A periodic flow changes its interval, and a listed flow repeats or omits evenly spaced rows.
-    Sizes change only where a whole number of submissions would miss `load` by more than 1%.
-    A backlog does not change.
+    A periodic flow changes its interval, and its size only if a whole number of submissions would
+    miss `load` by more than 1%. A listed flow repeats or omits rows. A backlog does not change.
     """
     if load == 1:
         return plan

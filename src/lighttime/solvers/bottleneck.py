@@ -5,6 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from decimal import ROUND_CEILING, Context
 from typing import Final
 
 import numpy as np
@@ -25,6 +26,11 @@ _MAX_SCALING_STEP_COUNT: Final = 4
 _MIN_SHARE_RATIO: Final = 0.99
 _MIN_CONFIRMING_RATIO: Final = 0.95
 _MAX_SCALED_ROW_COUNT: Final = 1_000_000
+_MAX_LIST_STEP_COUNT: Final = 6
+_LIST_LOAD_FACTOR: Final = 1.01  # above each estimate, so that one solution usually proves it
+# Returns the bound of the traffic at a load, given the `min_confirming_load`. Its `max_load` is a
+# multiple of the forecast.
+_LoadBounder = Callable[[float, float], CapacityBound]
 
 
 @dataclass(frozen=True)
@@ -69,6 +75,74 @@ def _count_scaled_rows(plan: Plan) -> int:
     return sum(flow.count_submissions(flow.end) for flow in listed_flows)
 
 
+def _round_up_load(load: float) -> float:
+    """Round up to the three digits that `describe_bottleneck` prints."""
+    return float(Context(prec=3, rounding=ROUND_CEILING).create_decimal(f"{load:.12g}"))
+
+
+def _search_list_limit(plan: Plan, bound: CapacityBound, bound_load: _LoadBounder) -> CapacityBound:
+    """Return `bound` with a `max_load` whose own traffic is proved not to fit.
+
+    The lists of each higher load contain those of that load, so they do not fit either. This is a
+    secant search on the utilization of the limiting resource, which is linear in the load.
+    """
+    max_load = _MAX_SCALED_ROW_COUNT / _count_scaled_rows(plan)
+    max_load = min(MAX_LOAD, max(2 * math.ceil(bound.load_factor), max_load))
+    # The (load, utilization) of the highest load without a proof, and of the lowest with one.
+    low, high = (1.0, 1 / bound.max_load), None
+    if bound.max_load < 1:
+        low, high = (0.0, 0.0), low
+    load, proved = bound.max_load, structs.replace(bound, max_load=0.0)
+    for _ in range(_MAX_LIST_STEP_COUNT):
+        load = _round_up_load(min(max_load, load * _LIST_LOAD_FACTOR))
+        if load <= low[0] or (high and load >= high[0]):
+            break
+        try:
+            scaled = bound_load(load, _MIN_CONFIRMING_RATIO / LOAD_PRECISION)
+        except InputError:  # `--load` refuses a multiple past the limits on traffic too
+            break
+        previous, point = low, (load, load / max(scaled.max_load, load / MAX_LOAD))
+        if point[1] >= 1:
+            high = point
+            bottlenecks = bound.bottlenecks if bound.max_load < 1 else scaled.bottlenecks
+            proved = structs.replace(bound, max_load=load, bottlenecks=bottlenecks)
+        else:
+            low = point
+        if high and min(high[1], high[0] / max(low[0], bound.max_load)) <= LOAD_PRECISION:
+            break
+        (first_load, first_use), (last_load, last_use) = (low, high) if high else (previous, low)
+        slope = (last_use - first_use) / (last_load - first_load)
+        # Without a slope, the added rows avoid the resource. A whole multiple repeats every row.
+        load = low[0] + (1 - low[1]) / slope if slope > 0 else math.floor(load) + 1
+        load = load if high else max(load, low[0] / low[1])
+    return proved if high else structs.replace(bound, max_load=low[0], bottlenecks=[])
+
+
+def _confirm_periodic_limit(bound: CapacityBound, bound_load: _LoadBounder) -> CapacityBound:
+    """Return `bound` if a slightly higher load confirms it, or else the scaled traffic's limit."""
+    with suppress(InputError):  # `--load` refuses a multiple past the limits on traffic too
+        min_load = bound.max_load * LOAD_PRECISION
+        scaled = bound_load(min_load, _MIN_CONFIRMING_RATIO / LOAD_PRECISION)
+        # A much lower limit depends on which submissions this load happens to keep.
+        is_confirmed = _MIN_CONFIRMING_RATIO * bound.max_load <= scaled.max_load <= min_load
+        if bound.max_load < 1:
+            return bound if is_confirmed else structs.replace(bound, max_load=0.0)
+        # `max_load` omits traffic without a route, such as added submissions between contacts.
+        share_ratio = _compute_deliverable_share(scaled) / _compute_deliverable_share(bound)
+        if scaled.max_load <= min_load * LOAD_PRECISION or share_ratio < _MIN_SHARE_RATIO:
+            return bound
+        load = float(MAX_LOAD)
+        for step in range(_MAX_SCALING_STEP_COUNT):
+            scaled = bound_load(load, math.inf)
+            if not step and scaled.max_load >= load:
+                return structs.replace(bound, max_load=load, bottlenecks=[])
+            previous_load, load = load, max(scaled.max_load, min_load)
+            if load * LOAD_PRECISION >= previous_load:
+                break
+        return structs.replace(bound, max_load=load, bottlenecks=scaled.bottlenecks)
+    return bound
+
+
 def _adapt_to_scaled_traffic(
     plan: Plan,
     bound: CapacityBound,
@@ -84,35 +158,13 @@ def _adapt_to_scaled_traffic(
     if not 0 < bound.max_load < MAX_LOAD:
         return bound
 
-    def bound_scaled_traffic(load: float, min_confirming_load: float = math.inf) -> CapacityBound:
+    def bound_load(load: float, min_confirming_load: float) -> CapacityBound:
         scaled = compute_bound(scale_traffic(plan, load), min_confirming_load)
         return structs.replace(scaled, max_load=load * scaled.max_load)
 
-    with suppress(InputError):  # `--load` refuses a multiple past the limits on traffic too
-        min_load, row_count = bound.max_load * LOAD_PRECISION, _count_scaled_rows(plan)
-        scaled = bound_scaled_traffic(min_load, _MIN_CONFIRMING_RATIO / LOAD_PRECISION)
-        # A much lower limit depends on which submissions this load happens to keep or repeat.
-        is_confirmed = _MIN_CONFIRMING_RATIO * bound.max_load <= scaled.max_load <= min_load
-        if bound.max_load < 1:
-            return bound if is_confirmed else structs.replace(bound, max_load=0.0)
-        # `max_load` omits traffic without a route, such as added submissions between contacts.
-        share_ratio = _compute_deliverable_share(scaled) / _compute_deliverable_share(bound)
-        is_lossy = scaled.max_load <= min_load * LOAD_PRECISION or share_ratio < _MIN_SHARE_RATIO
-        if is_confirmed or (is_lossy and not row_count):
-            return bound
-        load = float(MAX_LOAD)
-        if row_count:  # only a whole multiple repeats every row
-            min_load = math.ceil(bound.max_load)
-            load = min(load, max(2 * min_load, _MAX_SCALED_ROW_COUNT // row_count))
-        for step in range(_MAX_SCALING_STEP_COUNT):
-            scaled = bound_scaled_traffic(load)
-            if not step and scaled.max_load >= load:
-                return structs.replace(bound, max_load=load, bottlenecks=[])
-            previous_load, load = load, max(scaled.max_load, min_load)
-            if load * LOAD_PRECISION >= previous_load:
-                break
-        return structs.replace(bound, max_load=load, bottlenecks=scaled.bottlenecks)
-    return bound
+    if _count_scaled_rows(plan):
+        return _search_list_limit(plan, bound, bound_load)
+    return _confirm_periodic_limit(bound, bound_load)
 
 
 def _select_bound(
