@@ -1,10 +1,13 @@
 """The estimates against peaks that `benchmarks/resource_peaks.py` measures on 32 cores."""
 
 import os
+from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from lighttime.cluster.launch.preflight import estimate_resources
+from lighttime.plan.constants import UNLIMITED
 from lighttime.scenario.resolve import build_run_config
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
@@ -40,7 +43,7 @@ MANY_WEEKS = 300, 2000, 30, 1e6, 3600, 3000, 25_920
         (ONE_FILE, "real", "expected_disk_bytes", 1294),
         (ONE_FILE, "virtual", "expected_disk_bytes", 14),
         (ONE_FILE, "real", "expected_memory_bytes", 289),
-        (MANY_FILES, "real", "expected_disk_bytes", 3041),
+        (MANY_FILES, "real", "expected_disk_bytes", 1930),
         (MANY_FILES, "real", "in_process_memory_bytes", 1042),
         (MANY_WEEKS, "virtual", "expected_disk_bytes", 1098),
         (MANY_WEEKS, "virtual", "expected_memory_bytes", 1739),
@@ -56,9 +59,50 @@ def test_estimate_is_within_a_factor_of_the_measured_peak(
     assert 1 / 1.5 < estimate / (measured_megabytes * MEGABYTE) < 1.5
 
 
-def test_slow_disk_estimate_covers_the_spread_of_repeated_runs():
-    plan = build_run_config(make_chain(42, 64_000, 60, 1e6)).plan
+def limit_storage(scenario, size):
+    nodes = [structs.replace(node, storage_bytes=size) for node in scenario.plan.nodes]
+    return replace(scenario, plan=replace(scenario.plan, nodes=nodes))
+
+
+@pytest.mark.parametrize(
+    ("chain", "storage_bytes", "measured_megabytes"),
+    [
+        (ONE_FILE, UNLIMITED, 1300),
+        (MANY_FILES, UNLIMITED, 1930),
+        ((42, 64_000, 60, 1e6), UNLIMITED, 1180),
+        ((4, 20 * MEGABYTE, 1800, 50e6), 200 * MEGABYTE, 2030),
+    ],
+)
+def test_disk_bounds_enclose_the_measured_peak(chain, storage_bytes, measured_megabytes):
+    plan = build_run_config(limit_storage(make_chain(*chain), storage_bytes)).plan
     estimate = estimate_resources(plan, "real")
-    assert 1145 * MEGABYTE < estimate.lagging_disk_bytes < 4000 * MEGABYTE  # measured: 545 to 1145
+    assert estimate.min_disk_bytes < measured_megabytes * MEGABYTE < estimate.max_disk_bytes
+    assert estimate.min_disk_bytes < estimate.expected_disk_bytes < estimate.max_disk_bytes
     estimate = estimate_resources(plan, "virtual")
-    assert estimate.lagging_disk_bytes == estimate.expected_disk_bytes
+    assert estimate.max_disk_bytes == estimate.expected_disk_bytes
+
+
+def test_upper_disk_bound_follows_the_budgets_and_not_the_traffic():
+    plan = build_run_config(limit_storage(make_chain(30, 64_000, 4, 50e6), 30 * MEGABYTE)).plan
+    payload_size = estimate_resources(plan).max_disk_bytes
+    payload_size -= estimate_resources(plan, "virtual").max_disk_bytes
+    assert payload_size == pytest.approx(4 * (30 + 256 + 36) * MEGABYTE, rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("flow", "storage_bytes"),
+    [
+        pytest.param(make_flow("a", "b", size=10**11), 10**10, id="refused-submission"),
+        pytest.param(make_flow("a", "a", count=100, size=10**8), UNLIMITED, id="local-delivery"),
+        pytest.param(
+            make_flow(
+                "a", "b", submissions=[(0, 1, 9000), *((10 * i, 10**8, 5) for i in range(1, 100))]
+            ),
+            UNLIMITED,
+            id="rows-with-short-lifetimes",
+        ),
+    ],
+)
+def test_run_is_not_refused_for_bytes_that_no_store_holds(flow, storage_bytes):
+    scenario = make_scenario(both_ways("a", "b", 5000, 5100), [flow], storage={"a": storage_bytes})
+    assert estimate_resources(scenario.plan).min_disk_bytes < 110 * MEGABYTE

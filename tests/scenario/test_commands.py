@@ -68,7 +68,7 @@ def test_check_warns_of_a_loss_that_the_bound_admits(run_command):
 
 def test_lifetime_warning_describes_only_the_late_submissions(run_command):
     output = run_command("check . --set flows.science.lifetime=2h")
-    assert float(re.search(r"'science'.* they need from ([\d.]+) h", output)[1]) >= 2
+    assert float(re.search(r"'science'.* they need at least ([\d.]+) h", output)[1]) >= 2
 
 
 def test_check_reports_errors_and_flow_warnings_together(run_command):

@@ -137,7 +137,7 @@ def test_one_unattainable_deadline_in_a_long_list_causes_a_warning(load_text, tm
     contacts = "a,b,600,4000,8000,1\nb,a,600,4000,8000,1"
     scenario = load_text('files.submissions = "list.csv"', contacts)
     ((warning,),) = find_flow_warnings(scenario.plan, scenario.settings).values()
-    assert "the deadline of 5 s is shorter than any route for 1 of 3000" in warning
+    assert "the deadline of 5 s is shorter than any planned route for 1 of 3000" in warning
 
 
 @pytest.mark.parametrize(
@@ -158,4 +158,4 @@ def test_deadline_that_the_volume_excludes_causes_a_warning(load_text, rates, de
 def test_unattainable_deadline_causes_a_warning(load_text):
     scenario = load_text(f'{FLOW}count = 3\ninterval = "2 h"\ndeadline = "2 h"')
     warning = find_flow_warnings(scenario.plan, scenario.settings)["a-b"][0]
-    assert "the deadline of 2 h is shorter than any route for 1 of 3" in warning
+    assert "the deadline of 2 h is shorter than any planned route for 1 of 3" in warning

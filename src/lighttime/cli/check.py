@@ -16,7 +16,6 @@ if TYPE_CHECKING:
     from lighttime.plan.settings import Settings
 
 _MAX_PASS_COUNT = 10
-_MIN_LAGGING_DISK_RATIO = 1.2
 
 
 def _print_resources(
@@ -28,13 +27,13 @@ def _print_resources(
 
     estimate = estimate_resources(plan, payload_mode, settings=settings)
     machine = describe_machine(Path.cwd())
-    lag = ""
-    if estimate.lagging_disk_bytes > _MIN_LAGGING_DISK_RATIO * estimate.expected_disk_bytes:
-        lag = f", and up to {describe_size(estimate.lagging_disk_bytes)} on a slow disk"
-    typer.echo(
-        f"Disk needed:    about {describe_size(estimate.expected_disk_bytes)} with "
-        f"{payload_mode} payloads{lag} ({describe_size(machine.disk_bytes)} free)"
-    )
+    disk = f"about {describe_size(estimate.expected_disk_bytes)} with {payload_mode} payloads"
+    if payload_mode == "real":
+        disk += (
+            f", or less on a fast disk; at least {describe_size(estimate.min_disk_bytes)} and at "
+            f"most {describe_size(estimate.max_disk_bytes)}"
+        )
+    typer.echo(f"Disk needed:    {disk} ({describe_size(machine.disk_bytes)} free)")
     typer.echo(
         f"Memory needed:  about {describe_size(estimate.expected_memory_bytes)}, or "
         f"{describe_size(estimate.in_process_memory_bytes)} with --in-process "

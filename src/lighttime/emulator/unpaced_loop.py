@@ -29,6 +29,15 @@ _SYNC_POLL_PERIOD: Final = 2 * MILLISECOND
 MAX_RETAINED_SIZE: Final = 256_000_000
 
 
+def compute_commit_period(node_count: int) -> int:
+    return max(_MIN_COMMIT_PERIOD, node_count * _COMMIT_PERIOD_PER_NODE)
+
+
+def compute_retained_limit(node_count: int) -> int:
+    """Return the released bytes above which each of `node_count` nodes runs no event."""
+    return MAX_RETAINED_SIZE * compute_commit_period(node_count) // _MIN_COMMIT_PERIOD
+
+
 class UnpacedLoop:
     """Runs the events up to the plan's end, or before the time at which pacing starts."""
 
@@ -52,9 +61,9 @@ class UnpacedLoop:
         self._pacing_time: int = NEVER if run_config.speed is None else run_config.fast_forward
         self._end_time: int = min(run_config.plan.end, self._pacing_time - 1)
         node_count = len(context.routes) - context.routes.count(context.table.coordinator)
-        self._commit_period = max(_MIN_COMMIT_PERIOD, node_count * _COMMIT_PERIOD_PER_NODE)
+        self._commit_period = compute_commit_period(node_count)
         self._status_period = max(_MIN_COMMIT_PERIOD, self._commit_period // _STATUS_PERIOD_DIVISOR)
-        self._max_retained_size = MAX_RETAINED_SIZE * self._commit_period // _MIN_COMMIT_PERIOD
+        self._max_retained_size = compute_retained_limit(node_count)
         self._is_waiting_for_space = False
         self._commit_deadline = 0
         self._status_deadline = 0

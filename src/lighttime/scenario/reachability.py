@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.arrays import sort_unique
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER, SECOND
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan, Policy
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
@@ -67,6 +67,7 @@ class _SourceChecker:
         ]
         times = sort_unique(np.concatenate(samples))
         self._times = times[_spread_indexes(len(times), sample_count)]
+        self._remaining_search_count = sample_count  # for submissions between `_times`
         self._destinations = np.array(sorted({flow.destination.node for flow in flows}))
         self._arrivals: dict[int, IntArray] = {}  # at `_destinations`, by index of `_times`
 
@@ -87,8 +88,35 @@ class _SourceChecker:
             self._routes.record_route(source, destination, times[samples[index]], deadlines[index])
         return arrivals[samples]
 
+    def _compute_latencies(
+        self, flow: Flow, times: IntArray, limits: IntArray
+    ) -> tuple[IntArray, bool]:
+        """Return latencies, of which those above the least of `limits` are lower bounds.
+
+        `limits` has one row per kind of limit. The second result is whether the latencies exceed
+        every limit that the exact ones exceed.
+        """
+        last_arrivals = times + limits.min(axis=0)
+        samples = self._times.searchsorted(times, "right") - 1
+        latencies = self._bound_arrivals(flow, samples, last_arrivals) - times
+        # A submission between two sampled times arrives between their arrivals.
+        rows = np.flatnonzero(self._times[samples] < times)
+        max_latencies = latencies.copy()
+        max_latencies[rows] = NEVER
+        if len(rows := rows[samples[rows] + 1 < len(self._times)]):
+            arrivals = self._bound_arrivals(flow, samples[rows] + 1, last_arrivals[rows])
+            max_latencies[rows] = arrivals - times[rows]
+        undecided = np.flatnonzero(((latencies <= limits) & (limits < max_latencies)).any(axis=0))
+        searched = undecided[: self._remaining_search_count]
+        self._remaining_search_count -= len(searched)
+        source, destinations = flow.source.node, np.array([flow.destination.node])
+        for row in searched.tolist():
+            (arrival,) = self._routes.finder.find_arrivals(source, destinations, max(0, times[row]))
+            latencies[row] = arrival - times[row]
+        return latencies, len(searched) == len(undecided)
+
     def _check_latency(self, flow: Flow, routed_count: int) -> list[str]:
-        """Test the first submission after each sampled time; it cannot arrive any earlier.
+        """Test the first submission after each sampled time.
 
         If the rows of a list have deadlines of their own, it tests all of them.
         """
@@ -98,16 +126,15 @@ class _SourceChecker:
         numbers = numbers[numbers < routed_count]
         numbers = numbers[~flow.is_report(numbers)]
         times = flow.get_times(numbers)
-        samples = self._times.searchsorted(times, "right") - 1
-        lifetimes, deadlines = flow.get_lifetimes(numbers) - 1, flow.get_deadlines(numbers)
-        last_arrivals = times + np.minimum(lifetimes, deadlines)
-        latencies = self._bound_arrivals(flow, samples, last_arrivals) - times
-        for key, limits in (("lifetime", lifetimes), ("deadline", deadlines)):
+        all_limits = np.array([flow.get_lifetimes(numbers) - 1, flow.get_deadlines(numbers)])
+        latencies, is_exact = self._compute_latencies(flow, times, all_limits)
+        for key, limits in zip(("lifetime", "deadline"), all_limits, strict=True):
             if len(late := np.flatnonzero(latencies > limits)):
                 slowest = late[latencies[late].argmax()]
                 return [
-                    f"the {key} of {describe_duration(limits[slowest])} is shorter than any route "
-                    f"for {len(late)} of {len(numbers)} submissions tested; they need from "
+                    f"the {key} of {describe_duration(limits[slowest])} is shorter than any "
+                    f"planned route for {'' if is_exact else 'at least '}{len(late)} of "
+                    f"{len(numbers)} submissions tested; they need at least "
                     f"{describe_duration(latencies[late].min())} to "
                     f"{describe_duration(latencies[slowest])} "
                     f"(the one at {describe_duration(times[slowest])})"

@@ -7,7 +7,7 @@ from sortedcontainers import SortedList
 
 _ADDRESS_SPACE_SIZE: Final = 1 << 59
 MIN_BACKING_SIZE: Final = 64 << 10
-_MAX_GROWTH_SIZE: Final = 32 << 20
+MAX_GROWTH_SIZE: Final = 32 << 20
 _MAX_SLAB_EXTENT_SIZE: Final = 8 << 10
 
 
@@ -136,7 +136,7 @@ class ExtentAllocator:
             self._return_slab()
             position = self._backed.take_range(size)
         if position < 0:
-            growth_size = max(size, min(self.used_size // 2, _MAX_GROWTH_SIZE))
+            growth_size = max(size, min(self.used_size // 2, MAX_GROWTH_SIZE))
             growth_size += -growth_size % MIN_BACKING_SIZE
             if not self._grow_backing(growth_size) and not self._grow_backing(size):
                 return -1
@@ -171,7 +171,7 @@ class ExtentAllocator:
         self._return_slab()
         while self._backed.total_size > spare_size:
             excess_size = self._backed.total_size - spare_size
-            size = min(self._backed.get_largest_size(), max(excess_size, _MAX_GROWTH_SIZE))
+            size = min(self._backed.get_largest_size(), max(excess_size, MAX_GROWTH_SIZE))
             if size < MIN_BACKING_SIZE:
                 return
             self._release_range(self._backed.take_range(size), size)

@@ -14,8 +14,10 @@ from lighttime.analysis.audit.run_directory import MIN_SIZE_FOR_PROCESSES, TASK_
 from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT
 from lighttime.cluster.local.resources import Machine
 from lighttime.emulator.descriptors import count_required_descriptors
+from lighttime.emulator.sync.synchronizer import MAX_STEP_EVENTS
+from lighttime.emulator.unpaced_loop import compute_retained_limit
 from lighttime.plan.arrays import sort_unique
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
@@ -27,6 +29,7 @@ from lighttime.solvers.traffic_profile import (
     forecast_storage,
     sample_routes,
 )
+from lighttime.store.extents import MAX_GROWTH_SIZE
 
 _TIME_STEP_COUNT: Final = 256
 _MIN_NODE_DISK: Final = 1_500_000
@@ -40,12 +43,8 @@ _BYTE_RECORDS: Final = 10e-6
 # A store reuses released space only after the syncs of the later hops. Each takes as long as this
 # many records per node.
 _SYNC_RECORD_COUNT: Final = 1000
-# In a small run, a thread writes the payloads, which doubles that time. It also falls behind by the
-# share (bytes per record / _LAGGING_BYTES_PER_RECORD) ** _LAG_EXPONENT.
-_LAGGING_BYTES_PER_RECORD: Final = 200_000
-_LAG_EXPONENT: Final = 1.5
+# Up to this many nodes, the events can outrun the disk until each node is at its retained limit.
 _MAX_SMALL_NODE_COUNT: Final = 32
-_MAX_UNSYNCED_DISK: Final = 900_000_000  # per node
 _NODE_DISK: Final = 3_800_000
 _RECORD_DISK: Final = 33  # in the frame log, the store's ledger and the exported one
 _RECORD_LOG_DISK: Final = 25
@@ -81,8 +80,8 @@ class ResourceEstimate:
     expected_memory_bytes: int
     in_process_memory_bytes: int  # expected, with the in-process driver
     min_disk_bytes: int
-    expected_disk_bytes: int
-    lagging_disk_bytes: int  # if the disk is much slower than the nodes
+    expected_disk_bytes: int  # on the sampled routes; a fast disk needs less
+    max_disk_bytes: int  # on any routes and any disk, without restarts
     restart_disk_bytes: int  # if all nodes restart, and keep their old payloads while they catch up
 
 
@@ -102,25 +101,33 @@ def _count_offered_bytes(flow: Flow, times: IntArray) -> FloatArray:
 def _estimate_backlogs(plan: Plan) -> tuple[FloatArray, FloatArray]:
     """Return each source's least and expected backlog, by time."""
     times = np.linspace(0, plan.end, _TIME_STEP_COUNT + 1).astype(np.int64)
-    offered, unexpired, capacity = np.zeros((3, len(plan.nodes), len(times)))
+    offered, unexpired, min_unexpired, capacity = np.zeros((4, len(plan.nodes), len(times)))
+    max_sizes, min_sizes = np.zeros(len(plan.nodes)), np.full(len(plan.nodes), np.inf)
     for flow in plan.flows:
+        node = flow.source.node
+        if node == flow.destination.node:
+            continue
+        max_sizes[node] = max(max_sizes[node], flow.max_size)
+        min_size = flow.submissions.sizes.min(initial=flow.size) if flow.submissions else flow.size
+        min_sizes[node] = min(min_sizes[node], min_size)
         flow_bytes = _count_offered_bytes(flow, times)
-        offered[flow.source.node] += flow_bytes
-        unexpired[flow.source.node] += flow_bytes - _count_offered_bytes(
-            flow, times - flow.lifetime
-        )
+        offered[node] += flow_bytes
+        unexpired[node] += flow_bytes - _count_offered_bytes(flow, times - flow.lifetime)
+        min_unexpired[node] += flow_bytes - _count_offered_bytes(flow, times - flow.min_lifetime)
     contacts = plan.contacts
     volumes = (contacts.end - contacts.start) / SECOND * contacts.rate / 8
     steps = np.searchsorted(times[:-1], contacts.start)
     np.add.at(capacity, (plan.link_source[contacts.link], steps), volumes)
     budgets = np.array([node.storage_bytes for node in plan.nodes], dtype=np.float64)
-    backlog = np.clip(unexpired - capacity.cumsum(axis=1), 0, budgets[:, None])
+    backlog = np.clip(min_unexpired - capacity.cumsum(axis=1), 0, budgets[:, None])
     # Capacity that precedes the traffic is lost, which the lower bound `backlog` ignores.
     surplus = offered - capacity.cumsum(axis=1)
     queue = np.minimum(surplus - np.minimum.accumulate(surplus, axis=1), unexpired)
     open_time = np.bincount(contacts.link, contacts.end - contacts.start, len(plan.link_source))
     queue[plan.link_source[open_time >= plan.end / 2]] = 0  # these sources transmit at once
-    return backlog, np.clip(queue, backlog, budgets[:, None])
+    # With its reserves, a source can refuse a submission that would fill over half of its budget.
+    accepted_sizes = (budgets / 2 - max_sizes).clip(0) / (1 + BUNDLE_STORAGE_OVERHEAD / min_sizes)
+    return backlog.clip(max=accepted_sizes[:, None]), np.clip(queue, backlog, budgets[:, None])
 
 
 def _estimate_fragment_costs(plan: Plan, settings: Settings) -> FloatArray:
@@ -152,27 +159,51 @@ def _count_records(plan: Plan, settings: Settings, sample: RouteSample) -> float
     return sample.sent_share * (count + _BYTE_RECORDS * hop_count * flow.count_bytes(plan.end))
 
 
+def _bound_spare_sizes(plan: Plan) -> FloatArray:
+    """Return the most by which each payload file exceeds the peak of its store.
+
+    A node checks its retained limit between steps, and its file grows in advance.
+    """
+    step_size = MAX_STEP_EVENTS * max((flow.max_size for flow in plan.flows), default=0)
+    step_sizes = np.array([min(node.storage_bytes, step_size) for node in plan.nodes], np.float64)
+    return step_sizes + compute_retained_limit(len(plan.nodes)) + MAX_GROWTH_SIZE
+
+
+def _bound_payload_sizes(plan: Plan) -> FloatArray:
+    """Return an upper bound on the size of each node's payload file."""
+    own, addressed = np.zeros((2, len(plan.nodes)))
+    for flow in plan.flows:
+        own[flow.source.node] += flow.count_bytes(plan.end)
+        addressed[flow.destination.node] += flow.count_bytes(plan.end)
+    is_transit = np.array([node.transit for node in plan.nodes])
+    budgets = np.array([node.storage_bytes for node in plan.nodes], dtype=np.float64)
+    stored = np.minimum(budgets, np.where(is_transit, own.sum(), own + addressed))
+    contacts = plan.contacts
+    volumes = (contacts.end - contacts.start) / SECOND * contacts.rate / 8
+    # A node can receive a bundle repeatedly, so only its contacts bound the bytes that it writes.
+    written = own + np.bincount(plan.link_destination[contacts.link], volumes, len(plan.nodes))
+    written += np.minimum(written / 2, MAX_GROWTH_SIZE)
+    return np.asarray(np.minimum(stored + _bound_spare_sizes(plan), written) * (stored > 0))
+
+
 def _estimate_payload_sizes(
     plan: Plan, samples: list[RouteSample], record_count: float, queues: FloatArray
 ) -> FloatArray:
-    """Return the size of each node's payload file, that on a slow disk, and that in memory.
+    """Return the size of each node's payload file, and that of its payloads in memory.
 
     Stores keep the space of their own peak until the run ends, so the peaks of all nodes add up.
     """
     node_count = len(plan.nodes)
     weights, throughputs, peaks = forecast_storage(plan, samples)
     peaks = np.maximum(peaks, queues)
-    sizes = np.array([item.sent_share * item.flow.count_bytes(plan.end) for item in samples])
-    hop_bytes = float(sizes @ np.array([len(item.links) for item in samples]))
-    hop_count, record_count = hop_bytes / max(1, sizes.sum()), max(1, record_count)
-    share = _SYNC_RECORD_COUNT * hop_count * node_count / record_count
-    max_share = share
-    if node_count <= _MAX_SMALL_NODE_COUNT:
-        share = 2 * share + (hop_bytes / record_count / _LAGGING_BYTES_PER_RECORD) ** _LAG_EXPONENT
-        max_share = max(1, share)
-    unsynced = np.outer([share, max_share], throughputs).clip(max=_MAX_UNSYNCED_DISK)
+    spare_sizes = np.full(node_count, float(compute_retained_limit(node_count) + MAX_GROWTH_SIZE))
+    if node_count > _MAX_SMALL_NODE_COUNT:
+        sizes = np.array([item.sent_share * item.flow.count_bytes(plan.end) for item in samples])
+        hop_count = sizes @ np.array([len(item.links) for item in samples]) / max(1, sizes.sum())
+        share = _SYNC_RECORD_COUNT * hop_count * node_count / max(1, record_count)
+        spare_sizes = np.minimum(spare_sizes, share * throughputs)
     totals = weights * np.minimum(
-        [*(peaks + unsynced), peaks + _IN_PROCESS_SPARE_MEMORY], throughputs
+        [peaks + spare_sizes, peaks + _IN_PROCESS_SPARE_MEMORY], throughputs
     )
     if node_count > _MAX_SMALL_NODE_COUNT:  # the samples miss most nodes
         totals[:] = totals.mean(axis=1, keepdims=True)
@@ -209,9 +240,8 @@ class ResourceModel:
         self._payload_sizes = np.zeros((3, len(plan.nodes)))
         if payload_mode == "real":
             self._backlogs, queues = _estimate_backlogs(plan)
-            self._payload_sizes = _estimate_payload_sizes(
-                plan, samples, record_count, queues.max(axis=1)
-            )
+            sizes = _estimate_payload_sizes(plan, samples, record_count, queues.max(axis=1))
+            self._payload_sizes = np.vstack([sizes, _bound_payload_sizes(plan)])
 
     def estimate_nodes(
         self, nodes: Sequence[int], mirror_count: int = 0, witness_count: int = 0
@@ -220,7 +250,7 @@ class ResourceModel:
         session_count = mirror_count + witness_count
         nodes, count, records = list(nodes), len(nodes), self._node_record_count
         fragment_memory, fragment_disk = self._fragment_costs[nodes].sum(axis=0)
-        file_size, lagging_size, stored_size = self._payload_sizes[:, nodes].sum(axis=1)
+        file_size, stored_size, max_file_size = self._payload_sizes[:, nodes].sum(axis=1)
         base_memory = _LAUNCHER_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count
         state_memory = fragment_memory + _NEIGHBOR_MEMORY * self._neighbor_counts[nodes].sum()
         state_memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
@@ -234,7 +264,7 @@ class ResourceModel:
         heap_size += state_memory + stored_size
 
         backlog = self._backlogs[nodes].sum(axis=0).max()
-        payload_size = max(backlog, file_size)
+        payload_size = max(backlog, min(file_size, max_file_size))
         node_disk = _NODE_DISK + _RECORD_DISK * records
         node_disk += min(_RECORD_LOG_DISK * records, _MAX_LOG_DISK)
         disk = node_disk * (count + mirror_count) + fragment_disk + payload_size
@@ -250,7 +280,7 @@ class ResourceModel:
             ),
             min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
             expected_disk_bytes=int(disk),
-            lagging_disk_bytes=int(disk + max(0, lagging_size - payload_size)),
+            max_disk_bytes=int(disk + max_file_size - payload_size),
             restart_disk_bytes=int(disk + payload_size),
         )
 
