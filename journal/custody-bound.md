@@ -87,7 +87,22 @@ Only plans with a periodic flow and a limit above 1 had been solved again for sc
 | Solve the traffic of a load 3% higher, and keep the multiple if the two agree (chosen) | See below. Plans with a list or an overload take one more solution. |
 
 This is evidence at one load, and no proof for all higher ones. Random plans were replayed at 1.01, 1.15 and 1.6 times their limits.
-Of 147 replays of lists and backlogs, [one](bugs/list-fits-above-limit.md) delivered everything, and none of 90 of periodic flows. Of 26 overloads, 11 got no multiple.
+Of 147 replays of lists and backlogs, one delivered everything, and none of 90 of periodic flows. Of 26 overloads, 11 got no multiple.
+
+### Nested lists
+
+That one list fitted at 7.1, with a limit of 7.03 that was confirmed at 7.24. `--load` chose evenly spaced rows anew for each load, and then
+multiplied all sizes to match the bytes, so a higher load could put fewer bytes on a link.
+
+| Option | Verdict |
+|---|---|
+| State the next whole multiple | It turns 1.05 into 2. It is no proof either: repeating one large row shrank all others. |
+| Add 1 to the limit | A proof, since each row keeps more than the load less 1. As loose. |
+| Solve each distinct selection above the limit | One solution per row |
+| Add rows in one fixed order, and truncate the last (chosen) | Each list contains that of every lower load, so one solution at the stated load proves all higher ones. |
+
+A secant search finds that load, from 1% above the limit of the sizes. Of 48 random plans, none fitted at 1, 1.01 or 1.04 times its limit,
+and all got a multiple. The search took one to six solutions, and most often one.
 
 ## A path through a node without transit
 

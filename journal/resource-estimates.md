@@ -72,3 +72,23 @@ were measured at earlier commits, before the export and the nodes needed less me
 | Disk | 9.4, 9 | 25.6, 24 | 23.9, 23 | 49.6, 41 | 36.0, 29 |
 
 With real payloads, the disk estimate of `stress` rose from 28 to 51 GB. No such run has been measured.
+
+## Bounds in place of the fitted lag
+
+Nodes now pause at a [limit on released bytes](tentative-releases.md#a-limit-on-retained-space), so the lag and the figure for a slow disk are gone.
+A small run is estimated with each node at that limit. An upper bound replaces the forecast peaks by the budgets. In GB, on a shared disk:
+
+| Plan | At least | Peak | About | At most |
+|---|---|---|---|---|
+| One 300 MB file | 0.31 | 1.3 | 1.22 | 40.8 |
+| 36 files of 50 MB | 0.01 | 1.93 | 1.53 | 14.8 |
+| 20 MB files, 200 MB stores | 0.01 | 2.03 | 1.53 | 2.78 |
+| 42 days of 64 kB bundles | 0.01 | 1.18 | 1.24 | 16.7 |
+| Halcyon, 0.3 days | 0.09 | 3.45 | 3.7 | 17.9 |
+| `relay-overflow`, scale 0.02 | 0.01 | 1.18 | 2.01 | 3.85 |
+| `stress`, 20 nodes | 0.04 | 0.55 | 1.56 | 14.5 |
+| `stress`, 60 nodes | 0.11 | 1.37 | 1.66 | 55.7 |
+
+The bound is loose without budgets, because any transit node may hold all traffic. It is not used for the warning, which every large plan would get.
+
+The lower bound refused runs that fit. It counted submissions that exceed their source's budget, local deliveries, and listed rows with the longest lifetime of their list.

@@ -1,11 +1,14 @@
 """The proved limit against replays at the loads that `--load` creates."""
 
 import re
+from dataclasses import replace
 from random import Random
 
 import pytest
+from msgspec import structs
 
 from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
+from lighttime.plan.constants import SECOND
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers.bottleneck import assess_capacity
 from tests.support.scenarios import both_ways, make_flow, make_scenario
@@ -124,3 +127,16 @@ def test_list_does_not_fit_just_above_its_limit(seed):
     scenario = make_random_lists(Random(seed))
     limit = parse_limit(assess_scenario(scenario).bottleneck)
     assert not any(is_delivered(scenario, factor * limit) for factor in (1, 1.01, 1.02, 1.04))
+
+
+def test_short_periodic_flows_do_not_fit_just_above_their_limit():
+    random = Random(73)
+    scenario, flows = make_random_lists(random), []
+    for flow in scenario.plan.flows:
+        count = random.randint(2, 25)
+        interval = random.randint(50, 5000 // count) * SECOND
+        end = flow.start + count * interval
+        flows.append(structs.replace(flow, submissions=None, interval=interval, end=end))
+    scenario = replace(scenario, plan=replace(scenario.plan, flows=flows))
+    limit = parse_limit(assess_scenario(scenario).bottleneck)
+    assert not any(is_delivered(scenario, factor * limit) for factor in (1.003, 1.01, 1.02))

@@ -25,6 +25,7 @@ _ACTUAL_SCOPE: Final = "with the outages and actual contacts"
 _MAX_SCALING_STEP_COUNT: Final = 4
 _MIN_SHARE_RATIO: Final = 0.99
 _MIN_CONFIRMING_RATIO: Final = 0.95
+_MAX_STABLE_DEVIATION: Final = 0.005  # the precision of three digits
 _MAX_SCALED_ROW_COUNT: Final = 1_000_000
 _MAX_LIST_STEP_COUNT: Final = 6
 _LIST_LOAD_FACTOR: Final = 1.01  # above each estimate, so that one solution usually proves it
@@ -119,17 +120,22 @@ def _search_list_limit(plan: Plan, bound: CapacityBound, bound_load: _LoadBounde
 
 
 def _confirm_periodic_limit(bound: CapacityBound, bound_load: _LoadBounder) -> CapacityBound:
-    """Return `bound` if a slightly higher load confirms it, or else the scaled traffic's limit."""
+    """Return `bound` with the limit that the traffic of a slightly higher load confirms."""
     with suppress(InputError):  # `--load` refuses a multiple past the limits on traffic too
         min_load = bound.max_load * LOAD_PRECISION
         scaled = bound_load(min_load, _MIN_CONFIRMING_RATIO / LOAD_PRECISION)
         # A much lower limit depends on which submissions this load happens to keep.
         is_confirmed = _MIN_CONFIRMING_RATIO * bound.max_load <= scaled.max_load <= min_load
+        # With few submissions, the limit varies with the load, so only the solved load is stated.
+        is_stable = math.isclose(scaled.max_load, bound.max_load, rel_tol=_MAX_STABLE_DEVIATION)
+        limit = bound.max_load if is_stable else _round_up_load(max(min_load, scaled.max_load))
         if bound.max_load < 1:
-            return bound if is_confirmed else structs.replace(bound, max_load=0.0)
+            return structs.replace(bound, max_load=limit if is_confirmed and limit < 1 else 0.0)
         # `max_load` omits traffic without a route, such as added submissions between contacts.
         share_ratio = _compute_deliverable_share(scaled) / _compute_deliverable_share(bound)
-        if scaled.max_load <= min_load * LOAD_PRECISION or share_ratio < _MIN_SHARE_RATIO:
+        if scaled.max_load <= min_load * LOAD_PRECISION:
+            return structs.replace(bound, max_load=limit)
+        if share_ratio < _MIN_SHARE_RATIO:
             return bound
         load = float(MAX_LOAD)
         for step in range(_MAX_SCALING_STEP_COUNT):
