@@ -104,6 +104,9 @@ multiplied all sizes to match the bytes, so a higher load could put fewer bytes 
 A secant search finds that load, from 1% above the limit of the sizes. Of 48 random plans, none fitted at 1, 1.01 or 1.04 times its limit,
 and all got a multiple. The search took one to six solutions, and most often one.
 
+Periodic flows of 2 to 25 submissions were then tried. One plan fitted at 1.01 times a limit that the load 3% higher had confirmed, so that load is now stated
+unless both solutions agree. Another [still fits](bugs/periodic-flow-fits-above-limit.md) at 1.05 times its limit.
+
 ## A path through a node without transit
 
 The linear program has one graph for all flows. A rover without `transit` that sends science and receives commands

@@ -71,6 +71,8 @@ def limit_storage(scenario, size):
         (MANY_FILES, UNLIMITED, 1930),
         ((42, 64_000, 60, 1e6), UNLIMITED, 1180),
         ((4, 20 * MEGABYTE, 1800, 50e6), 200 * MEGABYTE, 2030),
+        ((3, 64_000, 4, 50e6, 1800, 1500, 27_000), 30 * MEGABYTE, 1520),
+        ((6, MEGABYTE, 60, 50e6, 1800, 1500, 27_000), 100 * MEGABYTE, 1400),
     ],
 )
 def test_disk_bounds_enclose_the_measured_peak(chain, storage_bytes, measured_megabytes):
@@ -86,7 +88,7 @@ def test_upper_disk_bound_follows_the_budgets_and_not_the_traffic():
     plan = build_run_config(limit_storage(make_chain(30, 64_000, 4, 50e6), 30 * MEGABYTE)).plan
     payload_size = estimate_resources(plan).max_disk_bytes
     payload_size -= estimate_resources(plan, "virtual").max_disk_bytes
-    assert payload_size == pytest.approx(4 * (30 + 256 + 36) * MEGABYTE, rel=0.01)
+    assert payload_size == pytest.approx(4 * (2 * (30 + 256 + 2) + 34) * MEGABYTE, rel=0.01)
 
 
 @pytest.mark.parametrize(

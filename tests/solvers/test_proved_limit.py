@@ -129,14 +129,23 @@ def test_list_does_not_fit_just_above_its_limit(seed):
     assert not any(is_delivered(scenario, factor * limit) for factor in (1, 1.01, 1.02, 1.04))
 
 
-def test_short_periodic_flows_do_not_fit_just_above_their_limit():
-    random = Random(73)
-    scenario, flows = make_random_lists(random), []
-    for flow in scenario.plan.flows:
+FITS_BY_CHANCE = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/periodic-flow-fits-above-limit.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("seed", "periodic_count"), [(73, 3), pytest.param(326, 1, marks=FITS_BY_CHANCE)]
+)
+def test_short_periodic_flows_do_not_fit_just_above_their_limit(seed, periodic_count):
+    random = Random(seed)
+    scenario = make_random_lists(random)
+    flows = scenario.plan.flows[periodic_count:]
+    for index, flow in enumerate(scenario.plan.flows[:periodic_count]):
         count = random.randint(2, 25)
         interval = random.randint(50, 5000 // count) * SECOND
         end = flow.start + count * interval
-        flows.append(structs.replace(flow, submissions=None, interval=interval, end=end))
+        flows.insert(index, structs.replace(flow, submissions=None, interval=interval, end=end))
     scenario = replace(scenario, plan=replace(scenario.plan, flows=flows))
     limit = parse_limit(assess_scenario(scenario).bottleneck)
-    assert not any(is_delivered(scenario, factor * limit) for factor in (1.003, 1.01, 1.02))
+    assert not any(is_delivered(scenario, factor * limit) for factor in (1.003, 1.01, 1.05))

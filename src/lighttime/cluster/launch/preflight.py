@@ -36,6 +36,8 @@ _MIN_NODE_DISK: Final = 1_500_000
 _MIN_NODE_MEMORY: Final = 2_000_000
 _MIN_MIRROR_MEMORY: Final = 1_000_000
 # The rest is fitted to measured runs (journal/resource-estimates.md).
+# A payload file over the bytes that are allocated in it. Up to 1.7 was measured.
+_MAX_FILE_RATIO: Final = 2
 # Ledger records per hop: of a range, of a range that no wait merges with others, and of a byte.
 _RANGE_RECORDS: Final = 0.8
 _TRANSFER_RECORDS: Final = 11.5
@@ -159,16 +161,6 @@ def _count_records(plan: Plan, settings: Settings, sample: RouteSample) -> float
     return sample.sent_share * (count + _BYTE_RECORDS * hop_count * flow.count_bytes(plan.end))
 
 
-def _bound_spare_sizes(plan: Plan) -> FloatArray:
-    """Return the most by which each payload file exceeds the peak of its store.
-
-    A node checks its retained limit between steps, and its file grows in advance.
-    """
-    step_size = MAX_STEP_EVENTS * max((flow.max_size for flow in plan.flows), default=0)
-    step_sizes = np.array([min(node.storage_bytes, step_size) for node in plan.nodes], np.float64)
-    return step_sizes + compute_retained_limit(len(plan.nodes)) + MAX_GROWTH_SIZE
-
-
 def _bound_payload_sizes(plan: Plan) -> FloatArray:
     """Return an upper bound on the size of each node's payload file."""
     own, addressed = np.zeros((2, len(plan.nodes)))
@@ -178,12 +170,15 @@ def _bound_payload_sizes(plan: Plan) -> FloatArray:
     is_transit = np.array([node.transit for node in plan.nodes])
     budgets = np.array([node.storage_bytes for node in plan.nodes], dtype=np.float64)
     stored = np.minimum(budgets, np.where(is_transit, own.sum(), own + addressed))
+    # A node checks its retained limit only between steps.
+    step_size = MAX_STEP_EVENTS * max((flow.max_size for flow in plan.flows), default=0)
+    allocated = stored + stored.clip(max=step_size) + compute_retained_limit(len(plan.nodes))
     contacts = plan.contacts
     volumes = (contacts.end - contacts.start) / SECOND * contacts.rate / 8
     # A node can receive a bundle repeatedly, so only its contacts bound the bytes that it writes.
     written = own + np.bincount(plan.link_destination[contacts.link], volumes, len(plan.nodes))
-    written += np.minimum(written / 2, MAX_GROWTH_SIZE)
-    return np.asarray(np.minimum(stored + _bound_spare_sizes(plan), written) * (stored > 0))
+    sizes = np.minimum(_MAX_FILE_RATIO * allocated, written) * (stored > 0)
+    return np.asarray(sizes + np.minimum(sizes / 2, MAX_GROWTH_SIZE))
 
 
 def _estimate_payload_sizes(
