@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.constants import SECOND
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.reachability import find_flow_warnings
 from lighttime.scenario.resolve import build_run_config
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario

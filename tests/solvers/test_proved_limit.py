@@ -7,8 +7,8 @@ from random import Random
 import pytest
 from msgspec import structs
 
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.constants import SECOND
+from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers.bottleneck import assess_capacity
 from tests.support.scenarios import both_ways, make_flow, make_scenario
