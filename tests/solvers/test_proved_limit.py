@@ -149,3 +149,14 @@ def test_short_periodic_flows_do_not_fit_just_above_their_limit(seed, periodic_c
     scenario = replace(scenario, plan=replace(scenario.plan, flows=flows))
     limit = parse_limit(assess_scenario(scenario).bottleneck)
     assert not any(is_delivered(scenario, factor * limit) for factor in (1.003, 1.01, 1.05))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/path-bound-large-submission.md")
+def test_bound_sees_that_a_large_submission_exceeds_its_pass():
+    contacts = []
+    for start in range(0, 14_400, 3600):
+        contacts += both_ways("rover", "orbiter", start, start + 600, 1e6, 0.01)
+        contacts += both_ways("orbiter", "earth", start + 1200, start + 2400, 2e5, 300)
+    rows = [(7000, 40_000_000, 3600), (12_000, 1000, 3600)]
+    scenario = make_scenario(contacts, [make_flow("rover", "earth", submissions=rows)])
+    assert assess_scenario(scenario).planned_bytes < 31_000_000

@@ -131,12 +131,12 @@ class _SourceChecker:
         for key, limits in zip(("lifetime", "deadline"), all_limits, strict=True):
             if len(late := np.flatnonzero(latencies > limits)):
                 slowest = late[latencies[late].argmax()]
+                extremes = map(describe_duration, (latencies[late].min(), latencies[slowest]))
                 return [
                     f"the {key} of {describe_duration(limits[slowest])} is shorter than any "
                     f"planned route for {'' if is_exact else 'at least '}{len(late)} of "
                     f"{len(numbers)} submissions tested; they need at least "
-                    f"{describe_duration(latencies[late].min())} to "
-                    f"{describe_duration(latencies[slowest])} "
+                    f"{' to '.join(dict.fromkeys(extremes))} "
                     f"(the one at {describe_duration(times[slowest])})"
                 ]
         return self._check_volume(flow, numbers)
