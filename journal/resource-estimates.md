@@ -72,3 +72,31 @@ were measured at earlier commits, before the export and the nodes needed less me
 | Disk | 9.4, 9 | 25.6, 24 | 23.9, 23 | 49.6, 41 | 36.0, 29 |
 
 With real payloads, the disk estimate of `stress` rose from 28 to 51 GB. No such run has been measured.
+
+## Bounds in place of the fitted lag
+
+Nodes now pause at a [limit on released bytes](tentative-releases.md#a-limit-on-retained-space), so the lag and the figure for a slow disk are gone.
+A small run is estimated with each node at that limit. An upper bound replaces the forecast peaks by the budgets. In GB, on a shared disk:
+
+| Plan | At least | Peak | About | At most |
+|---|---|---|---|---|
+| One 300 MB file | 0.31 | 1.3 | 1.22 | 7 |
+| 36 files of 50 MB | 0.01 | 1.93 | 1.53 | 29.4 |
+| 20 MB files, 200 MB stores | 0.01 | 2.03 | 1.53 | 5.4 |
+| 42 days of 64 kB bundles | 0.01 | 1.18 | 1.24 | 33.2 |
+| Halcyon, 0.3 days | 0.09 | 3.45 | 3.7 | 32.3 |
+| `relay-overflow`, scale 0.02 | 0.01 | 1.18 | 2.01 | 7.5 |
+| `stress`, 20 nodes | 0.04 | 0.55 | 1.56 | 24 |
+| `stress`, 60 nodes | 0.11 | 1.37 | 1.66 | 77.3 |
+| 64 kB bundles, 30 MB stores | 0.01 | 1.52 | 1.24 | 2.48 |
+| 1 MB bundles, 100 MB stores | 0.01 | 1.4 | 1.3 | 3.28 |
+| Log-normal sizes, 60 MB stores, continuous links | 0.005 | 1.32 | 0.96 | 2.39 |
+| 100 kB bundles, 10 MB stores, continuous links | 0.005 | 1.16 | 0.89 | 1.74 |
+
+It was a wrong guess that the budget, the limit, a step and the file's growth bound a payload file. Three of the last four plans exceeded that sum, by up to 25%.
+In the last, a sender's file took 446 MB, 1.7 times its 269 MB without the growth. An interpreted build with slowed syncs stayed at 312 MB, with at most 283 MB allocated.
+Fragmentation by small, frequent releases is the likely cause, but was not shown. The factor of 2 for it is the one measured part of the payloads' bound.
+
+The bound is loose without budgets, because any transit node may hold all traffic. It is not used for the warning, which every large plan would get.
+
+The lower bound refused runs that fit. It counted submissions that exceed their source's budget, local deliveries, and listed rows with the longest lifetime of their list.
