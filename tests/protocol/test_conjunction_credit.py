@@ -7,12 +7,9 @@ from tests.protocol.test_stalls import replay_audited
 from tests.support.scenarios import both_ways, make_flow
 
 HOUR_S = 3600
-WITHHOLDS_CREDIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/conjunction-withholds-credit.md"
-)
 
 
-@pytest.mark.parametrize("relay_flow_hours", [12, pytest.param(24, marks=WITHHOLDS_CREDIT)])
+@pytest.mark.parametrize("relay_flow_hours", [12, 24])
 def test_submissions_after_a_conjunction_take_no_storage_during_it(relay_flow_hours):
     """The downlink resumes in hour 12. The traffic until then takes 3.3 MB of the relay's 4 MB."""
     contacts = []

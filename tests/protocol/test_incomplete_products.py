@@ -1,30 +1,71 @@
 """An overloaded pass carries whole products, not fragments of one that cannot complete."""
 
+from itertools import combinations
+
 import pytest
 
 from lighttime.ledger import schema
+from lighttime.plan.constants import SECOND
 from tests.protocol.test_stalls import replay_audited
 from tests.support.scenarios import both_ways, make_flow
 
-SENDS_FRAGMENTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/fragments-of-incomplete-products.md"
-)
+PASS_SIZE = 1_000_000
 
 
+def sum_delivered_bytes(run):
+    return sum(record.count * record.size for record in run.select_records(schema.DELIVER))
+
+
+@pytest.mark.parametrize("lifetime_step", [10, 500, 1000])
 @pytest.mark.parametrize(
-    ("sizes", "expected_size"),
+    "sizes",
     [
-        ([800_000, 1_500_000], 800_000),
-        ([600_000, 300_000, 600_000], 900_000),
-        pytest.param([1_500_000, 800_000], 800_000, marks=SENDS_FRAGMENTS),
-        pytest.param([600_000, 600_000, 300_000], 900_000, marks=SENDS_FRAGMENTS),
+        [800_000, 1_500_000],
+        [1_500_000, 800_000],
+        [900_000, 200_000],
+        [600_000, 300_000, 600_000],
+        [600_000, 600_000, 300_000],
     ],
 )
-def test_pass_of_one_megabyte_delivers_the_products_that_fit(sizes, expected_size):
-    """`sizes` is in order of expiry. The lifetimes are close, so the products share a class."""
+def test_pass_of_one_megabyte_delivers_the_products_that_fit(sizes, lifetime_step):
+    """`sizes` is in order of expiry. With the least `lifetime_step`, they share a class."""
     flows = [
-        make_flow("rover", "earth", size=size, lifetime=1000 + 10 * index)
+        make_flow("rover", "earth", size=size, lifetime=1000 + lifetime_step * index)
         for index, size in enumerate(sizes)
     ]
-    run = replay_audited(both_ways("rover", "earth", 100, 200, 80_000), flows, end=3000)
-    assert run.sum_field(schema.DELIVER, "size") == expected_size
+    contacts = both_ways("rover", "earth", 100, 200, 80_000)
+    run = replay_audited(contacts, flows, end=5000, settings=["max_bundle_size=50000"])
+    totals = [sum(subset) for count in (1, 2, 3) for subset in combinations(sizes, count)]
+    assert sum_delivered_bytes(run) == max(total for total in totals if total < PASS_SIZE)
+
+
+def test_link_at_twice_its_capacity_completes_products_instead_of_their_first_fragments():
+    flow = make_flow("rover", "earth", count=60, size=500_000, interval=25, lifetime=300)
+    contacts = both_ways("rover", "earth", 0, 1800, 80_000)
+    run = replay_audited(contacts, [flow], settings=["max_bundle_size=20000"])
+    assert sum_delivered_bytes(run) >= 0.9 * 1800 * 10_000
+
+
+def test_overloaded_relay_prefers_the_product_whose_other_part_has_arrived():
+    contacts = [
+        *both_ways("rover", "earth", 10, 70, 80_000),
+        *both_ways("rover", "relay", 100, 200, 1e6),
+        *both_ways("relay", "earth", 300, 365, 80_000),
+    ]
+    flows = [
+        make_flow("rover", "earth", size=1_000_000, lifetime=1100),
+        make_flow("relay", "earth", size=500_000, lifetime=1000),
+    ]
+    run = replay_audited(contacts, flows, settings=["max_bundle_size=50000"])
+    assert sum_delivered_bytes(run) == 1_000_000
+
+
+@pytest.mark.parametrize("duration", [500, 1700])
+def test_last_lossy_track_repeats_what_it_cannot_repair(duration):
+    """The track permits no repair, or one of the two or three that 1% of loss needs."""
+    contacts = both_ways("orbiter", "earth", 0, duration, 1e6, 600, 0.01)
+    contacts += both_ways("orbiter", "earth", 50_000, 60_000, 1e6, 600, 0.01)
+    flow = make_flow("orbiter", "earth", count=3, size=2_000_000, interval=1, lifetime=20_000)
+    run = replay_audited(contacts, [flow])
+    assert run.sum_field(schema.DELIVER) == 3
+    assert run.select_records(schema.DELIVER)[-1].time <= (duration + 601) * SECOND

@@ -115,8 +115,10 @@ def test_block_of_expired_bundles_is_not_repaired():
     contacts = both_ways("a", "b", 0, 9000, 1e6, 900, 0.1)
     run = run_hop(contacts, size=200_000, lifetime=1000)
     assert run.sum_field(schema.REPORT) == 1
-    assert run.select_records(schema.FEEDBACK)[0].missing_size > 0
-    assert sum_data(run, schema.USE_REPAIR) == 0
+    feedback = run.select_records(schema.FEEDBACK)[0]
+    assert feedback.missing_size > 0
+    copies = run.select_records(schema.TRANSMIT, use=schema.USE_REPAIR)
+    assert all(record.end < feedback.time for record in copies)
 
 
 def test_a_probe_of_a_session_cancelled_during_an_outage_is_answered():

@@ -28,9 +28,6 @@ def test_late_quota_does_not_divert_the_backlog_from_a_timely_one():
     assert default_count >= 0.95 * unplanned_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/reservations-after-lost-passes.md"
-)
 def test_default_planner_tolerates_lost_passes_as_well_as_quotas():
     contacts = [
         *both_ways("source", "large", 2400, 3000, 256_000),

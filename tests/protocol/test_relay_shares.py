@@ -25,7 +25,6 @@ def test_second_relay_is_filled_if_the_first_is_full(start, interval, loss):
     assert run.sum_field(schema.DELIVER) >= 40
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/lossy-source-reserves-relay.md")
 def test_partial_blocks_of_a_lossy_source_leave_a_relay_to_another_source():
     hops = [("a", "b", 4346, 240, 0), ("a", "c", 0, 600, 0.001)]
     hops += [("s", "b", 0, 600, 0.02), ("s", "c", 4837, 1, 0.001)]

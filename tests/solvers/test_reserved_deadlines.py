@@ -32,13 +32,7 @@ def test_track_without_a_prompt_report_is_reserved_for_a_deadline(priority):
     assert summary.is_on_time
 
 
-_IS_RESERVED_LATE = pytest.mark.xfail(strict=True, reason="journal/bugs/reserved-path-is-late.md")
-
-
-@pytest.mark.parametrize(
-    ("planner", "routine_count"),
-    [("auto", 0), ("none", 1), pytest.param("auto", 1, marks=_IS_RESERVED_LATE)],
-)
+@pytest.mark.parametrize(("planner", "routine_count"), [("auto", 0), ("none", 1), ("auto", 1)])
 def test_product_spans_two_passes_for_a_deadline(planner, routine_count):
     contacts = [
         *both_ways("rover", "early", HOUR, HOUR + 300, 256_000, 0.01),

@@ -65,6 +65,7 @@ def check_command(
     from lighttime.scenario.loader import inspect_scenario
     from lighttime.scenario.resolve import build_run_config, resolve_plan
     from lighttime.scenario.traffic_limit import check_traffic_limit, may_exceed_traffic_limit
+    from lighttime.solvers.small_stores import list_small_store_warnings
 
     traffic_end = None if duration is None else parse_duration(duration)
     scenario, problems = inspect_scenario(scenario_path)
@@ -94,6 +95,8 @@ def check_command(
         )
     for flow in plan.flows:
         warnings += [f"{scenario.locate_flow(flow)}: {text}" for text in flow_warnings[flow.name]]
+    if not (problems or is_delivered):
+        warnings += list_small_store_warnings(plan, settings)
     if capacity:
         assessment, actual = capacity.result()
         text, capacity_warnings = describe_capacity(assessment, delivered_size)

@@ -1,6 +1,7 @@
 """Contact quotas for `balanced`, from a path flow of the forecast (journal/one-planner.md)."""
 
 from bisect import bisect_right
+from dataclasses import replace
 from functools import partial
 from itertools import chain
 from typing import Final, NamedTuple
@@ -13,9 +14,11 @@ from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
 from lighttime.protocol.custody.signal_relay import MAX_DIRECT_WAIT, SELECTIVE_DIRECT_WAIT
+from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
 from lighttime.protocol.routing.graph import (
     DELAY,
     END,
+    FIRST_ROW,
     LINK,
     START,
     WINDOW_OFFSET,
@@ -54,6 +57,7 @@ _AMPLE_LOAD_ROUND_COUNT: Final = 128
 _DEADLINE_MARGIN: Final = 30 * SECOND
 _MAX_SIGNAL_MARGIN: Final = 90 * SECOND
 _MARGINS_PER_ROUND_TRIP: Final = 10
+_MAX_TRACK_GAP: Final = 4  # round trips between the windows of one track
 _FULL_SHARE: Final = 0.98  # of an arc's capacity, because the loads are approximate
 
 # A delivered bulk byte has the value 1.
@@ -79,6 +83,7 @@ def build_quota_tables(
 ) -> dict[str, IntArray]:
     """Return "quotas" and "forecast", or nothing if `ample_load` times the traffic may fit."""
     graph, traffic = _expand_traffic(plan, settings, search)
+    graph = _discount_unrepaired_airtime(plan, settings, graph, search.windows)
     signal_times = _estimate_signal_times(plan, settings, search, graph, int(traffic.sizes.sum()))
     is_transmission = graph.window != STORAGE_ARC
     is_transit = np.array([node.transit for node in plan.nodes])
@@ -104,6 +109,26 @@ def build_quota_tables(
         "quotas": _build_quotas(graph, search.windows, traffic, path_flow, release_times),
         "forecast": _build_forecast(plan, graph, residual, search.windows),
     }
+
+
+def _discount_unrepaired_airtime(
+    plan: Plan, settings: Settings, graph: TimeExpandedGraph, windows: IntArray
+) -> TimeExpandedGraph:
+    """Reduce the capacity of a track's last round trip, in which no loss can be repaired.
+
+    Only the bundles that arrive intact count. Copies would deliver more, but few whole products.
+    """
+    round_trips = 2 * windows[DELAY]
+    is_continued = np.diff(windows[LINK], append=-1) == 0
+    is_continued &= np.roll(windows[START], -1) - windows[END] <= _MAX_TRACK_GAP * round_trips
+    limits = np.where(is_continued, NEVER, windows[END] - round_trips)[graph.window]
+    shares = ((graph.end - limits) / (graph.end - graph.start).clip(1)).clip(0, 1)
+    bundle_size = min(max(flow.max_size for flow in plan.flows), settings.max_bundle_size)
+    losses = plan.contacts.loss[windows[FIRST_ROW]][graph.window] * (graph.window != STORAGE_ARC)
+    intact_shares = (1 - losses) ** (bundle_size / REFERENCE_SEGMENT_SIZE)
+    factors = 1 - shares * (1 - intact_shares)
+    capacity = np.where(factors < 1, np.ceil(factors * graph.capacity).clip(1), graph.capacity)
+    return replace(graph, capacity=capacity.astype(np.int64))
 
 
 def _expand_traffic(

@@ -28,8 +28,7 @@ _MAX_UNRESERVED_COUNT: Final = 3
 _PRECEDENCE_FAILURE_COUNT: Final = 2
 # A submission takes the first whose path meets its due time, or else the first that has a path.
 _MARGINS: Final = (
-    Margins(),
-    Margins(False),
+    Margins(True, False),
     Margins(False, False),
     Margins(False, False, 1e-2),
     Margins(False, False, 1e-2, False),
@@ -89,12 +88,16 @@ def build_reservation_table(
             break
     if not best or not best[1]:
         return None
-    if any(path[-1].arrival > planner.due_times[item] for item, path in best[1].items()):
+    if late_count := planner.count_late(best[1]):
         # One window per hop is not worth a deadline if the cheapest routes fit in several.
         resources = Resources(plan, settings, search.windows)
         margins = _CHEAPEST_MARGINS._replace(needs_one_window=False)
         if len(planner.reserve_paths(resources, submissions, margins)) == len(submissions):
             return {}
+        resources = Resources(plan, settings, search.windows)
+        paths = planner.reserve_paths(resources, submissions, None, may_span=True)
+        if paths.keys() >= best[1].keys() and planner.count_late(paths) < late_count:
+            best = resources, paths
     _reserve_spanning_paths(*best, submissions)
     if len(best[1]) < len(submissions):
         # Unreserved submissions are sent after reserved ones, even if only the airtime margin
@@ -104,7 +107,17 @@ def build_reservation_table(
         paths = planner.reserve_paths(resources, submissions, None)
         if len(paths) == len(submissions):
             best = resources, paths
+    if _favors_minority(best[1], submissions):
+        return None
     return {"reservations": _tabulate_paths(*best)}
+
+
+def _favors_minority(paths: _Paths, submissions: list[Submission]) -> bool:
+    """Return whether `paths` would put under half of a priority's bytes ahead of the others."""
+    sizes: Counter[tuple[int, bool]] = Counter()
+    for item in submissions:
+        sizes[item.priority, item in paths] += item.size
+    return any(sizes[item.priority, True] < sizes[item.priority, False] for item in paths)
 
 
 def _reserve_spanning_paths(
@@ -161,12 +174,20 @@ class _Planner:
                 # A deadline that even the cheapest route misses gives no precedence.
                 self.due_times[item] = due_time if arrival <= due_time else item.deadline
 
+    def count_late(self, paths: _Paths) -> int:
+        return sum(path[-1].arrival > self.due_times[item] for item, path in paths.items())
+
     def reserve_paths(
-        self, resources: Resources, submissions: list[Submission], cheapest_margins: Margins | None
+        self,
+        resources: Resources,
+        submissions: list[Submission],
+        cheapest_margins: Margins | None,
+        may_span: bool = False,
     ) -> _Paths:
         """Return the paths of those of `submissions` that fit, reserved in their order.
 
         With `cheapest_margins`, only the cheapest routes count, and the first failure ends it.
+        With `may_span`, a hop takes several windows if only that meets the due time.
         """
         stores = resources.stores
         # A refusal is final, so earlier paths must leave space for each submission at its source.
@@ -176,7 +197,7 @@ class _Planner:
         for count, item in enumerate(submissions, 1):
             stores[item.source].add_charge(item.time, item.time + 1, -item.charge)
             if cheapest_margins is None:
-                path = self._find_path(resources, item)
+                path = self._find_path(resources, item, may_span)
             else:
                 path = resources.find_path(item, cheapest_margins, self.cheapest_routes[item])
             if path:
@@ -186,9 +207,11 @@ class _Planner:
                 break
         return paths
 
-    def _find_path(self, resources: Resources, submission: Submission) -> list[Transfer]:
+    def _find_path(
+        self, resources: Resources, submission: Submission, may_span: bool
+    ) -> list[Transfer]:
         late_path: list[Transfer] = []  # with the strictest margins, if none meets the due time
-        for margins in _MARGINS:
+        for margins in (*_MARGINS, _SPANNING_MARGINS) if may_span else _MARGINS:
             path = resources.find_path(submission, margins, None)
             if path and path[-1].arrival <= self.due_times[submission]:
                 return path

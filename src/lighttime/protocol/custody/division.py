@@ -210,13 +210,14 @@ class StorageDivision:
     def _estimate_needs(self) -> None:
         now = self._context.now
         forecast = self.forecast
-        period = forecast.get_period()
+        forecast.get_period()  # sets that of each load
         self._forecast_time = now + MIN_PERIOD * (1 + forecast.flow_count // ITEMS_PER_MINUTE)
         needs: dict[int, int] = {}
         self._firm_needs = {}
         for key, load in forecast.loads.items():
             if key == SOURCE_CLASS:
-                self._firm_needs[key] = load.measure_charge(now, self._forecast_time + period)
+                end = forecast.find_drain_time(self._forecast_time)
+                self._firm_needs[key] = load.measure_charge(now, end)
                 continue
             need = load.measure_charge(now - load.period, now + load.period)
             if LIFETIME_RATIO * load.lifetime <= forecast.max_lifetime:

@@ -65,6 +65,7 @@ class TrafficForecast:
         # The charge of the largest bundle that starts at, passes or ends at the node.
         self.largest_bundle = min(size, max_bundle_size) + BUNDLE_STORAGE_OVERHEAD if size else 0
         self._period = 0
+        self._resume_times: IntArray = np.empty(0, np.int64)  # of the own flows' links
         columns = tables.get("transit_load", np.empty((_LOAD_ROW_COUNT, 0), np.int64))
         start, end = columns[0].searchsorted([node, node + 1])
         columns = columns[:, start:end]
@@ -99,10 +100,24 @@ class TrafficForecast:
                 for links, peers in ((inbound, load.previous_hops), (outbound, load.next_hops)):
                     key = tuple([link for peer in sorted(peers) for link in links[peer]])
                     if key not in gaps:
-                        gaps[key] = _measure_longest_gap(self._plan, key)
+                        starts, ends = _list_gaps(self._plan, key)
+                        gaps[key] = int((ends - starts).max(initial=0))
                     load.period = max(load.period, gaps[key])
                 self._period = max(self._period, load.period)
+            if SOURCE_CLASS in self.loads:
+                peers = self.loads[SOURCE_CLASS].next_hops
+                key = tuple([link for peer in peers for link in outbound[peer]])
+                self._resume_times = _list_gaps(self._plan, key)[1]
         return self._period
+
+    def find_drain_time(self, time: int) -> int:
+        """Return when the node's own submissions up to `time` have had two passes to leave."""
+        period = self.get_period()
+        index = int(self._resume_times.searchsorted(time, "right")) + 1
+        if index >= len(self._resume_times):
+            return time + period
+        resume_time: int = self._resume_times.item(index)
+        return min(time + period, resume_time)
 
     def _add_flow(
         self, flow: Flow, fraction: float, hops: list[tuple[int, int, int]], max_bundle_size: int
@@ -140,10 +155,15 @@ class TrafficForecast:
                 self.peer_classes.setdefault(previous_hop, set()).add(key)
 
 
-def _measure_longest_gap(plan: Plan, links: tuple[int, ...]) -> int:
-    """Return the longest time in which none of `links` has a contact, plus a round trip."""
+def _list_gaps(plan: Plan, links: tuple[int, ...]) -> tuple[IntArray, IntArray]:
+    """Return the starts of the times without a contact of `links`, and their ends.
+
+    Each gap is extended by a round trip. The first one may have no other duration.
+    """
     contacts = plan.contacts
     ranges = [np.arange(contacts.offsets[link], contacts.offsets[link + 1]) for link in links]
     rows = np.concatenate([np.empty(0, np.int64), *ranges])
-    gaps = np.sort(contacts.start[rows]) - np.append(0, np.sort(contacts.end[rows]))[:-1]
-    return int(gaps.max(initial=0)) + 2 * int(contacts.delay[rows].max(initial=0))
+    starts, ends = np.append(0, np.sort(contacts.end[rows]))[:-1], np.sort(contacts.start[rows])
+    is_gap = starts < ends
+    is_gap[:1] = True
+    return starts[is_gap], ends[is_gap] + 2 * int(contacts.delay[rows].max(initial=0))

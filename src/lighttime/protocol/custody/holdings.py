@@ -112,6 +112,7 @@ class BundleRange:
         self.attempt = 0
         self.is_speculative = False  # it waits to be resent, without evidence of loss
         self.is_recovered = False
+        self.has_fallback = True  # when it enters a block: a later route is known to be timely
         self.owner: RangeOwner | None = None
         self.owner_index = 0  # position in the owner's list
         self.queue_key = 0

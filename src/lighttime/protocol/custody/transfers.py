@@ -128,8 +128,13 @@ class Transfer(Timer):
             self._is_in_flight = False
         expedited_distance = table.expedited.open_transfer(self.session, ranges[0])
         has_deadline = False
+        unit_size = 0
         for bundle_range in ranges:
             has_deadline = has_deadline or bundle_range.lead_time > 0
+            unit_size = max(unit_size, bundle_range.encoded_size)
+            if not bundle_range.has_fallback:
+                unit_size = max(unit_size, bundle_range.holding.total_length)
+            bundle_range.has_fallback = True
             bundle_range.attempt += 1
             bundle_range.is_speculative = False
             bundle_range.decision = None
@@ -149,6 +154,7 @@ class Transfer(Timer):
             self,
         )
         self.export.expiry, self.export.has_deadline = deadline, has_deadline
+        self.export.unit_size = unit_size if key else 0  # only `balanced` has keys
         if not table.span.can_answer(self.start_time) and table.span.policy.uses_probes:
             deadline = table.signals.find_signal_deadline(self.start_time)
             self.export.is_unconfirmable = deadline >= NEVER

@@ -28,18 +28,20 @@ from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.forwarding.deadlines import DeadlineTable
 from lighttime.protocol.forwarding.forwarder import Forwarder, get_routing_order, record_queueing
-from lighttime.protocol.forwarding.hop_queue import Assignment, HopQueue
+from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
 from lighttime.protocol.forwarding.planned_queue import (
     PlannedQueue,
     PlanSchedule,
     RouteAssignment,
 )
+from lighttime.protocol.forwarding.product_selection import ProductSelection
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import ClassPlan
 from lighttime.protocol.routing.graph import STORAGE
 from lighttime.protocol.routing.holds import DAMPING_DEPTH, LoopDamper, find_release_time
 from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import Outage
+from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
 from lighttime.protocol.routing.route import Volume
 from lighttime.protocol.routing.route_estimate import RouteEstimate
 from lighttime.protocol.routing.spanning import SpanningRouter
@@ -87,6 +89,8 @@ class ClassForwarder(Forwarder):
         self._damper = LoopDamper()
         self._deadlines = DeadlineTable(routing.plan)
         self._estimates: dict[tuple[int, int, int], RouteEstimate] = {}
+        self._selections: dict[int, ProductSelection] = {}  # by destination
+        self._selection_time = NEVER  # the earliest of them
 
     def submit_received(self, ranges: list[BundleRange], reason: int) -> None:
         """Defer the searches that can wait, so that all nodes search in the same instants."""
@@ -114,13 +118,15 @@ class ClassForwarder(Forwarder):
             super().drain_work()
             while self._blocked:
                 self._bypass_outage(self._blocked.pop())
+            if self._selection_time <= context.now:
+                self._select_due_products()
             if schedule.get_next_deadline() > context.now and not (
                 schedule.returning or schedule.late.size
             ):
                 break
             self._plan_due_queues()
             self._record_unroutable()
-        time = min(self._deferral_end, schedule.get_next_deadline())
+        time = min(min(self._deferral_end, self._selection_time), schedule.get_next_deadline())
         if time != self._wake_up.deadline:
             context.set_timer(self._wake_up, time)
 
@@ -195,6 +201,10 @@ class ClassForwarder(Forwarder):
         self._deferral_end = 0
         self._estimates.clear()
         self._retry_deadlines()
+        for selection in self._selections.values():
+            for bundle_range in selection.held.list_ranges():
+                self.submit_range(bundle_range, QUEUED_RETRY)
+        self._selections.clear()
 
     def _retry_deadlines(self) -> None:
         """Route the bundles again that have fallen back to their expiry before their deadline."""
@@ -473,6 +483,8 @@ class ClassForwarder(Forwarder):
         queue.apply_plan(now, plan, assignments)
         if not assignments:
             return
+        if len(assignments) > 1 or plan.is_overloaded or not plan.is_complete:
+            self._request_selection(queue)
         first = assignments[0]
         queue.peer = first.hop.peer
         if self._spanning.is_blocked(first.allocation.route):
@@ -504,6 +516,46 @@ class ClassForwarder(Forwarder):
             # Until the new hop's link rejected them, bulk could pass them on their real next hop.
             for bundle_range in queue.list_ranges():
                 first.remove_returning(bundle_range)
+
+    def _request_selection(self, queue: PlannedQueue) -> None:
+        if queue.priority == EXPEDITED or not queue.get_head().holding.is_fragment:
+            return
+        selection = self._selections.get(queue.destination)
+        if selection is None:
+            capacity = OutboundCapacity(self._balanced, queue.destination)
+            selection = self._selections[queue.destination] = ProductSelection(capacity)
+        selection.request_selection(self.context.now)
+        self._selection_time = min(self._selection_time, selection.time)
+
+    def _select_due_products(self) -> None:
+        self._selection_time = NEVER
+        for destination, selection in list(self._selections.items()):
+            if selection.time <= self.context.now:
+                self._select_products(destination, selection)
+            self._selection_time = min(self._selection_time, selection.time)
+
+    def _select_products(self, destination: int, selection: ProductSelection) -> None:
+        """Hold the excess submissions to `destination`, and queue the held ones that now fit."""
+        now, held = self.context.now, selection.held
+        queues: list[ClassQueue] = list(self._queues.values())
+        queues += [queue for lapse in self._lapses.values() for queue in lapse.queues]
+        queued: list[BundleRange] = []
+        for other in queues:
+            if other.destination == destination:
+                queued += other.list_ranges()
+        excess = selection.list_excess(now, queued, self._balanced.plan_end)
+        for bundle_range in excess:
+            queue = bundle_range.owner
+            if isinstance(queue, PlannedQueue):
+                self._note_lost_route(bundle_range, queue.peer)
+                bundle_range.move_to(held)
+                record_queueing(bundle_range, -1, 0, HELD_DEFERRED)
+                queue.request_plan(now, QUEUED_OVERBOOKED)
+        kept = set(excess)
+        for bundle_range in held.list_ranges():
+            if bundle_range not in kept:
+                self.submit_range(bundle_range, QUEUED_RETRY)
+        super().drain_work()
 
     def _check_fallbacks(self, assignment: RouteAssignment) -> None:
         """Where a link has a backlog, find out which classes must not miss their route."""

@@ -328,10 +328,11 @@ class RouteAssignment(Assignment):
         if self.hop.peer != queue.peer:
             reason = QUEUED_ADDITIONAL_HOP if queue.priority == EXPEDITED else QUEUED_RETRY
             record_queueing(bundle_range, self.hop.peer, self.arrival, self.encode_reason(reason))
+        bundle_range.has_fallback = 0 <= allocation.fallback_arrival <= bundle_range.queue_key
         bundle_range.move_to(None)
         self.size -= size
         if self.size <= 0 or (2 * self.size < bundle_range.encoded_size and queue.size > self.size):
-            self.size = 0
+            self.size = self._measure_next_fragment(bundle_range)
         allocation.size = self.size
         allocation.sent_size += size
         if allocation.quota is not None:
@@ -340,6 +341,21 @@ class RouteAssignment(Assignment):
             self.cancel()
             if queue.size:
                 self._end_assignment(now)
+
+    def _measure_next_fragment(self, sent: BundleRange) -> int:
+        """Return the size of a waiting fragment of the submission of `sent`, or 0.
+
+        A submission may double its allocation, so that an overloaded relay can hold all of it.
+        """
+        holding = sent.holding
+        if not holding.is_fragment or sent.is_speculative or holding.priority == EXPEDITED:
+            return 0
+        if holding.total_length - holding.offset > self.allocation.sent_size + holding.length:
+            return 0
+        found = self._queue.find_range(sent.queue_key)
+        if found is None or found.first != sent.first or found.holding.stream != holding.stream:
+            return 0
+        return found.encoded_size
 
     def _end_assignment(self, now: int) -> None:
         """Request another plan if this leaves bundles, or a link that they need, without work."""

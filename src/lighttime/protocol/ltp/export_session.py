@@ -22,6 +22,7 @@ from lighttime.plan.constants import (
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.block_offsets import count_bundles
 from lighttime.protocol.ltp.control import CancellationTable
+from lighttime.protocol.ltp.copies import count_copies
 from lighttime.protocol.ltp.events import (
     ExportCancelled,
     ExportCompleted,
@@ -83,10 +84,19 @@ class Checkpoint(Request):
 
 
 class EarlyRepair(DataSender):
-    """Repeats the red part of an open session in idle airtime, until its timer fires."""
+    """Repeats the red part of an open session, until its timer fires.
 
-    def __init__(self, export: ExportSession, transmissions: list[DataTransmission]) -> None:
+    The first `urgent_count` of `transmissions` have the session's rank, and the others take
+    idle airtime.
+    """
+
+    def __init__(
+        self, export: ExportSession, transmissions: list[DataTransmission], urgent_count: int
+    ) -> None:
         super().__init__(BULK, REPETITION_KEY, export.link_mask)
+        if urgent_count:
+            self.priority, self.key = transmissions[0].priority, export.key
+        self._urgent_count = urgent_count
         self._export = export
         self.pending = transmissions
         self.expiry = 0  # any idle link takes it, whatever its loss rate
@@ -101,7 +111,9 @@ class EarlyRepair(DataSender):
         self._export.record_arrival(arrival)
         if self.pending[0].sent_count == self.pending[0].count:
             self.pending.pop(0)
-            self.key += 1  # the block with the fewest repetitions is next
+            self._urgent_count -= 1
+            if self._urgent_count <= 0:  # the block with the fewest repetitions is next
+                self.priority, self.key = BULK, max(self.key, REPETITION_KEY) + 1
         if self.pending:
             self._export.hop.queue.add_sender(self, True)
         else:
@@ -182,6 +194,8 @@ class ExportSession(DataSender):
         self.has_long_delay = False  # on the link of the latest burst
         self.is_unconfirmable = False  # neither a report nor a custody signal can arrive
         self.has_deadline = False  # `expiry` stems from the deadline of a bundle
+        # With `balanced`: the bytes that a segment costs if it is not repaired by `expiry`.
+        self.unit_size = 0
         self._early_repair: EarlyRepair | None = None
         self._is_scheduled = False  # in the send queue, or being radiated
         self._is_closed = False
@@ -307,7 +321,7 @@ class ExportSession(DataSender):
                     deadline = self.hop.policy.find_custody_deadline(departure)
                     if deadline < NEVER:
                         self._emit_event(ExportRadiated(self.hop.peer, self._owner, deadline))
-                    if self.has_deadline and not is_finished:
+                    if (self.has_deadline or self._may_repeat()) and not is_finished:
                         self._start_early_repair(departure, arrival)
         if self.pending:
             self.hop.queue.add_sender(self, True)
@@ -342,6 +356,8 @@ class ExportSession(DataSender):
         missing = find_missing(self.claimed, lower, upper)
         if missing:
             self._send_red(missing, USE_REPAIR, serial, self._can_buffer(measure_ranges(missing)))
+            if self._may_repeat() and not self.hop.round_trip.outbound.has_parallel_links:
+                self._repeat_last_repair(missing)
             self._emit_event(RepairQueued(self.hop.peer, self._owner))
         elif not self._checkpoints:
             self._start_inactivity_timer()
@@ -395,18 +411,44 @@ class ExportSession(DataSender):
         if event.owner is not None:
             self.hop.context.emit_event(event)
 
+    def _may_repeat(self) -> bool:
+        return self.has_long_delay and self.unit_size > 0
+
+    def _repeat_last_repair(self, missing: list[int]) -> None:
+        """Queue copies of the repair of `missing` if no other could follow it in time."""
+        round_trip, size = self.hop.round_trip, measure_ranges(missing)
+        start = round_trip.outbound.find_window(self.hop.context.now)[0]
+        next_arrival = round_trip.outbound.find_arrival(round_trip.find_reply_deadline(start))
+        if round_trip.outbound.find_arrival(start) < self.expiry < next_arrival:
+            loss, tail = round_trip.outbound.find_max_loss(start), self.pending[-1].tail
+            # Copies of a gap that an outage has left would cost more than a block.
+            count = self.hop.parameters.count_repetitions(size, loss)
+            for _ in range(min(count, self._red_length // size - 1)):
+                self.queue_data(missing, USE_REPAIR, tail.copy(), False)
+
     def _start_early_repair(self, departure: int, arrival: int) -> None:
-        """Repeat the block in this pass if a repair after its report would miss the deadline."""
-        hop, round_trip = self.hop, self.hop.round_trip
-        repair_time = round_trip.find_reply_deadline(departure - 1)
-        if arrival < self.expiry < round_trip.outbound.find_arrival(repair_time):
-            end = round_trip.outbound.find_window(departure - 1)[1]
-            end = min(end, departure + self.expiry - arrival)
-            transmissions = self._list_repetitions(departure)
-            if transmissions and end > departure:
-                self._early_repair = repair = EarlyRepair(self, transmissions)
-                hop.queue.add_sender(repair, False)
-                hop.context.set_timer(repair, end)
+        """Repeat the block in this pass if a repair after its report would be too late."""
+        hop, outbound = self.hop, self.hop.round_trip.outbound
+        repair_time = hop.round_trip.find_reply_deadline(departure - 1)
+        if not arrival < self.expiry < outbound.find_arrival(repair_time):
+            return
+        pass_end = outbound.find_window(departure - 1)[1]
+        end = min(pass_end, departure + self.expiry - arrival)
+        is_pass_ending = pass_end < 2 * arrival - departure
+        # With parallel links, `repair_time` is that of the slowest one.
+        if end <= departure or (
+            outbound.has_parallel_links and not (self.has_deadline or is_pass_ending)
+        ):
+            return
+        transmissions = self._list_repetitions(departure)
+        if transmissions:
+            urgent_count = 0
+            if is_pass_ending and not self.has_deadline:
+                loss = outbound.find_max_loss(departure - 1)
+                urgent_count = count_copies(self.unit_size, hop.parameters.segment_size, loss) - 1
+            self._early_repair = repair = EarlyRepair(self, transmissions, urgent_count)
+            hop.queue.add_sender(repair, urgent_count > 0)
+            hop.context.set_timer(repair, end)
 
     def _list_repetitions(self, departure: int) -> list[DataTransmission]:
         """Return copies of the red part, if a link that carried it has losses."""

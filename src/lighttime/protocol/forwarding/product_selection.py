@@ -1,0 +1,157 @@
+"""Chooses the submissions that an overloaded node completes (journal/whole-products.md)."""
+
+from __future__ import annotations
+
+from heapq import heappop, heappush
+from typing import Final
+
+from lighttime.ledger.schema import STATE_NO_ROUTE
+from lighttime.plan.constants import BULK, EXPEDITED, NEVER, NORMAL, SECOND
+from lighttime.protocol.custody.holdings import BundleRange, RangeList
+from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
+
+# The selection is repeated when 1/n of its bytes can have left, so each range is examined n times.
+_SELECTIONS_PER_BACKLOG: Final = 64
+
+
+class _Product:
+    """The waiting fragments of one submission or, with no `total_length`, whole bundles."""
+
+    def __init__(self, priority: int, expiry: int, sequence: int, total_length: int) -> None:
+        self.priority = priority
+        self.expiry = expiry
+        self.sequence = sequence
+        self.total_length = total_length
+        self.length = 0  # of the waiting payload
+        self.size = 0  # encoded
+        self.ranges: list[BundleRange] = []  # which may also have other submissions
+
+
+def _get_expiry(product: _Product) -> int:
+    return product.expiry
+
+
+def _create_product(bundle_range: BundleRange, plan_end: int, is_bound: bool) -> _Product:
+    """Return a product that cannot be held. One that `is_bound` to its route displaces others."""
+    size, expiry = bundle_range.get_size(), min(plan_end, bundle_range.get_last_expiry())
+    product = _Product(bundle_range.holding.priority, expiry, 0, NEVER if is_bound else 0)
+    product.size = size
+    return product
+
+
+def _list_products(ranges: list[BundleRange], plan_end: int) -> list[_Product]:
+    """Return the products of `ranges` by expiry."""
+    products: list[_Product] = []
+    fragmented: dict[tuple[int, int], _Product] = {}
+    for bundle_range in ranges:
+        holding, first = bundle_range.holding, bundle_range.first
+        if bundle_range.is_speculative:  # its first copy has probably arrived
+            continue
+        is_bound = bundle_range.decision is not None
+        if is_bound or not (holding.is_fragment and holding.is_registered):  # or a placeholder
+            products.append(_create_product(bundle_range, plan_end, is_bound))
+            continue
+        for sequence in range(first, first + bundle_range.count):
+            product = fragmented.get((holding.stream, sequence))
+            if product is None:
+                expiry = min(plan_end, holding.get_expiry(sequence))
+                product = _Product(holding.priority, expiry, sequence, holding.total_length)
+                fragmented[holding.stream, sequence] = product
+                products.append(product)
+            product.length += holding.length
+            product.size += bundle_range.encoded_size
+            product.ranges.append(bundle_range)
+    return sorted(products, key=_get_expiry)
+
+
+def _select_excess(
+    products: list[_Product], capacity: OutboundCapacity, load: int
+) -> tuple[list[_Product], int]:
+    """Return the excess among `products` of one priority behind `load` bytes, and the new load.
+
+    As in the Moore-Hodgson algorithm, products are added by expiry. If one does not fit, either it
+    is removed, or earlier ones are: first those with the largest share of their bytes at this
+    node, whose removal wastes the least elsewhere, and then those with the least slack.
+    """
+    volumes = [capacity.measure_volume(item.expiry, item.length) for item in products]
+    # By index: the load after that product from which not all later ones fit.
+    limits = [NEVER] * len(products)
+    for index in range(len(products) - 1, 0, -1):
+        limits[index - 1] = min(limits[index], volumes[index]) - products[index].size
+    excess: list[_Product] = []
+    heap: list[tuple[float, int]] = []
+    for index, product in enumerate(products):
+        if not product.total_length:
+            load = max(load, min(volumes[index], load + product.size))
+            continue
+        negated_share = -product.length / product.total_length
+        removed: list[tuple[float, int]] = []
+        new_load, loss = load + product.size, 0
+        while new_load > volumes[index] and heap and heap[0][0] <= negated_share:
+            removed.append(heappop(heap))
+            other = products[removed[-1][1]]
+            new_load -= other.size
+            loss += other.total_length
+        loss += max(0, new_load - limits[index])
+        own_loss = product.total_length + max(0, load - limits[index])
+        if new_load <= volumes[index] and loss <= own_loss:
+            excess += [products[entry[1]] for entry in removed]
+            load = new_load
+            heappush(heap, (negated_share, index))
+        else:
+            excess.append(product)
+            for entry in removed:
+                heappush(heap, entry)
+    return excess, load
+
+
+class ProductSelection:
+    """The submissions to one destination that are `held`, because others take their airtime."""
+
+    def __init__(self, capacity: OutboundCapacity) -> None:
+        self._capacity = capacity
+        self.held = RangeList(STATE_NO_ROUTE, -1)
+        self.time = NEVER  # of the next selection
+        self._min_time = 0
+
+    def request_selection(self, now: int) -> None:
+        self.time = min(self.time, max(now, self._min_time))
+
+    def list_excess(self, now: int, queued: list[BundleRange], plan_end: int) -> list[BundleRange]:
+        """Return the ranges to hold among `queued` and `held`, and set `time`.
+
+        There are none unless the bound proves that some bytes cannot leave in time.
+        """
+        capacity = self._capacity
+        products = _list_products(self.held.list_ranges() + queued, plan_end)
+        end = products[-1].expiry if products else now
+        capacity.load_windows(now, end)
+        step = sum([product.size for product in products]) // _SELECTIONS_PER_BACKLOG
+        self._min_time = max(now + SECOND, min(end, capacity.find_send_time(step)))
+        timely: list[_Product] = []
+        load, is_overloaded = 0, False
+        for product in products:
+            volume = capacity.measure_volume(product.expiry)
+            if volume and product.expiry <= capacity.horizon:
+                timely.append(product)
+                load += product.size
+                is_overloaded = is_overloaded or load > volume
+        ranges = self._list_excess_ranges(timely) if is_overloaded else []
+        self.time = self._min_time if ranges else NEVER
+        return ranges
+
+    def _list_excess_ranges(self, products: list[_Product]) -> list[BundleRange]:
+        capacity = self._capacity
+        load = sum([product.size for product in products if product.priority == EXPEDITED])
+        ranges: list[BundleRange] = []
+        for priority in (NORMAL, BULK):
+            candidates = [product for product in products if product.priority == priority]
+            excess, load = _select_excess(candidates, capacity, load)
+            if len(excess) == len(candidates):  # the margins must not idle a link
+                excess = [
+                    item for item in excess if item.size > capacity.measure_volume(item.expiry)
+                ]
+            for product in excess:
+                for other in product.ranges:
+                    ranges += other.holding.select_ranges(product.sequence, product.sequence + 1)
+        return ranges

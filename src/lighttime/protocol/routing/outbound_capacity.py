@@ -1,0 +1,110 @@
+"""The bytes that can leave a node in time for one destination, whatever the later hops' load."""
+
+from typing import Final
+
+from lighttime.plan.constants import NEVER
+from lighttime.protocol.ltp.copies import count_copies
+from lighttime.protocol.routing import graph
+from lighttime.protocol.routing.balanced import BalancedRouter
+from lighttime.protocol.routing.search import get_node_key
+from lighttime.protocol.routing.window import GraphWindow
+
+_MAX_WINDOW_COUNT: Final = 64  # that are examined; each costs one search
+_ONWARD_MARGIN_LATENCIES: Final = 4  # two round trips on each later hop
+
+
+class _OutboundWindow(GraphWindow):
+    """`arrival` is the earliest at `destination`, and `onward_latency` that of the later hops."""
+
+    def __init__(self, router: BalancedRouter, index: int, destination: int, now: int) -> None:
+        search = router.search
+        super().__init__(search, index)
+        self.loss: float = router.losses.item(self.first_row)
+        self.arrival = max(now, self.start) + self.latency
+        self.onward_latency = 0
+        if self.receiver == destination:
+            return
+        if not search.nodes.item(graph.IS_TRANSIT, self.receiver):
+            self.arrival = NEVER
+            return
+        self.arrival, windows = search.find_route(
+            self.receiver,
+            destination,
+            self.arrival,
+            ready_times={get_node_key(router.node): NEVER},
+            lookahead=self.arrival - now,
+        )
+        self.onward_latency = sum([GraphWindow(search, window).latency for window in windows])
+
+
+class OutboundCapacity:
+    """Its results hold for the time and the windows of the latest `load_windows`."""
+
+    def __init__(self, router: BalancedRouter, destination: int) -> None:
+        self._router = router
+        self._destination = destination
+        self._now = 0
+        self._windows: dict[int, _OutboundWindow] = {}  # by index, in order of start
+        self._links: list[list[_OutboundWindow]] = []  # the windows with a route, the latest first
+        self.horizon = NEVER  # the start of the first window that is not examined
+
+    def load_windows(self, now: int, end: int) -> None:
+        """Examine the first windows in `now:end`."""
+        router, search = self._router, self._router.search
+        found: list[tuple[int, int]] = []
+        first_link: int = search.nodes.item(graph.LINK_OFFSET, router.node)
+        for link in range(first_link, search.nodes.item(graph.LINK_OFFSET, router.node + 1)):
+            first: int = search.links.item(graph.WINDOW_OFFSET, link)
+            last: int = search.links.item(graph.WINDOW_OFFSET, link + 1)
+            first += int(search.windows[graph.END, first:last].searchsorted(now, "right"))
+            last = min(last, first + _MAX_WINDOW_COUNT + 1)
+            starts: list[int] = search.windows[graph.START, first:last].tolist()
+            found += [(start, first + index) for index, start in enumerate(starts) if start < end]
+        found.sort()
+        self.horizon = found[_MAX_WINDOW_COUNT][0] if len(found) > _MAX_WINDOW_COUNT else NEVER
+        self._windows = {
+            index: self._windows.get(index)
+            or _OutboundWindow(router, index, self._destination, now)
+            for _, index in found[:_MAX_WINDOW_COUNT]
+        }
+        links: dict[int, list[_OutboundWindow]] = {}
+        for window in self._windows.values():
+            if window.arrival < NEVER:
+                links.setdefault(window.link, []).append(window)
+        self._now, self._links = now, [windows[::-1] for windows in links.values()]
+
+    def find_send_time(self, size: int) -> int:
+        """Return when `size` bytes can have left, or the start of the later window for the last."""
+        for window in self._windows.values():
+            if window.arrival < NEVER:
+                start = max(self._now, window.start)
+                volume = int((window.end - start) / window.byte_time)
+                if size < volume:
+                    return start if start > self._now else start + int(size * window.byte_time)
+                size -= volume
+        return self.horizon
+
+    def measure_volume(self, expiry: int, product_size: int = 0) -> int:
+        """Return the bytes that can arrive by `expiry`.
+
+        Without `product_size`, that is an upper bound. With it, later hops get time for repairs,
+        and each link's last round trip carries the copies that such a product needs.
+        """
+        router, volume = self._router, 0.0
+        for windows in self._links:
+            start = max(self._now, router.outages.get_resume_time(router.node, windows[0].receiver))
+            repair_limit = NEVER  # for a first transmission on this link
+            for window in windows:
+                margin = _ONWARD_MARGIN_LATENCIES * window.onward_latency if product_size else 0
+                first = max(start, window.start)
+                end = min(window.end, expiry - window.latency - window.onward_latency - margin)
+                if window.arrival + margin > expiry or end <= first:
+                    continue
+                if repair_limit == NEVER:
+                    repair_limit = end - 2 * window.latency
+                airtime = float(end - first)
+                if product_size and repair_limit < end:
+                    copy_count = count_copies(product_size, router.segment_size, window.loss)
+                    airtime -= (end - max(first, repair_limit)) * (1 - 1 / copy_count)
+                volume += airtime / window.byte_time
+        return int(volume)
