@@ -79,7 +79,6 @@ INTERPRETED_PATTERNS = [
     "*kernel*.py",
     "protocol/bp/metadata.py",
     "protocol/bp/report_subject.py",
-    "protocol/custody/version_1_records.py",
     "protocol/routing/primitives.py",
 ]
 

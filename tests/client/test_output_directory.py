@@ -2,7 +2,6 @@
 
 import ctypes
 import errno
-import hashlib
 import itertools
 import os
 import shutil
@@ -156,57 +155,6 @@ def test_second_process_cannot_stage_the_same_mailbox(tmp_path):
             with pytest.raises(EndpointBusyError, match="another process is saving"):
                 OutputDirectory(tmp_path, "mailbox")
     assert read_files(tmp_path) == {}
-
-
-def test_staged_files_of_an_earlier_release_show_what_was_saved(tmp_path):
-    prefix = f".lighttime-{hashlib.sha256(b'/run/ipn:1.1').hexdigest()[:16]}"
-    (tmp_path / "aaaa").write_bytes(b"aaaa")
-    (tmp_path / f"{prefix}-1-1.000000000").hardlink_to(tmp_path / "aaaa")
-    (tmp_path / f"{prefix}-2-1.000000000").write_bytes(b"bb")
-    with OutputDirectory(tmp_path, "mailbox", "/run/ipn:1.1") as output:
-        assert save_bundles(output) == ["bbbb"]
-        output.forget_bundles(BUNDLES)
-    assert read_files(tmp_path) == CONTENTS
-
-
-@pytest.fixture
-def upgraded_directory(tmp_path):
-    """The staged file of "aaaa" from 0.3.0 has a link elsewhere: the saved file, or a backup."""
-    prefix = f".lighttime-{hashlib.sha256(b'/run/ipn:1.1').hexdigest()[:16]}"
-    (tmp_path / "out").mkdir()
-    (tmp_path / "moved").write_bytes(b"aaaa")
-    (tmp_path / f"out/{prefix}-1-1.000000000").hardlink_to(tmp_path / "moved")
-    return tmp_path / "out"
-
-
-@pytest.mark.parametrize("received_names", [["aaaa"], []])
-@pytest.mark.parametrize(("size", "is_deleted"), [(4, False), (9, False), (2, False), (0, True)])
-def test_moved_file_of_an_earlier_release_is_not_repeated(
-    upgraded_directory, received_names, size, is_deleted
-):
-    moved_path = upgraded_directory.parent / "moved"
-    os.truncate(moved_path, size)
-    if is_deleted:
-        os.utime(moved_path, (1, 1))  # the deletion follows in a later tick of the clock
-        moved_path.unlink()
-    for _ in range(2):
-        with (
-            OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output,
-            pytest.raises(InputError, match="a killed process may have saved aaaa"),
-        ):
-            save_bundles(output)
-    resolve_uncertain_files(upgraded_directory, received_names)
-    with OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output:
-        assert received_names + save_bundles(output) == list(CONTENTS)
-        output.forget_bundles(BUNDLES)
-    assert read_files(upgraded_directory).items() <= CONTENTS.items()
-    assert not list(upgraded_directory.glob(".*"))
-
-
-def test_acknowledged_file_of_an_earlier_release_needs_no_decision(upgraded_directory):
-    with OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output:
-        output.forget_acknowledged(1)
-    assert not list(upgraded_directory.iterdir())
 
 
 @pytest.fixture(scope="module")

@@ -1,6 +1,7 @@
 """Which peers a TCPCL listener admits, when it answers them, and which bundles they get."""
 
 import contextlib
+import json
 import os
 import resource
 import socket
@@ -39,20 +40,33 @@ def ports():
 
 @pytest.fixture(scope="module")
 def live_run(tmp_path_factory, ports):
+    """A run whose input has the format of 0.3.0, whose listeners may have shared mailboxes."""
     options = [f"--tcpcl=earth:{port}:{number}" for number, port in ports.items()]
     with start_live_run(tmp_path_factory.mktemp("tcpcl"), make_chain_scenario(), *options) as run:
+        wait_for_status(run.directory, "running")
+        run.command.kill()
+        find_local_hosts(run.directory)[0].kill_processes()
+        path = run.directory / "input/replay.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 2}))
+        path.with_name("checksums.json").unlink()
+        run.command = run.testbed.start_command("resume", run.directory)
         wait_for_status(run.directory, "running")
         yield run
         assert run.stop()["bundles"]["lost"] == 0
 
 
-def test_two_listeners_of_a_node_have_separate_mailboxes(live_run, ports):
-    bundles = {number: make_bundle(f"ipn:{number}.1", b"payload") for number in (201, 200)}
-    with Peer(ports[200], "ipn:100.0") as sender:
-        assert [sender.send_bundle(bundle) for bundle in bundles.values()] == [None, None]
-    for number in (200, 201):
-        with Peer(ports[number], f"ipn:{number}.0") as peer:
-            assert peer.receive_bundle() == bundles[number]
+def test_two_listeners_of_a_node_have_separate_mailboxes(tmp_path):
+    with reserve_port() as first, reserve_port() as second:
+        ports = {200: first, 201: second}
+        options = [f"--tcpcl=earth:{port}:{number}" for number, port in ports.items()]
+        with start_live_run(tmp_path, make_chain_scenario(), *options) as run:
+            wait_for_status(run.directory, "running")
+            bundles = {number: make_bundle(f"ipn:{number}.1", b"payload") for number in (201, 200)}
+            with Peer(ports[200], "ipn:100.0") as sender:
+                assert [sender.send_bundle(bundle) for bundle in bundles.values()] == [None, None]
+            for number in (200, 201):
+                with Peer(ports[number], f"ipn:{number}.0") as peer:
+                    assert peer.receive_bundle() == bundles[number]
 
 
 def test_bundle_in_the_shared_mailbox_of_an_earlier_release_reaches_its_own_peer(

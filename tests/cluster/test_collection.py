@@ -1,5 +1,6 @@
 """Hosts delete nothing before the launcher has a verified, durable copy of their results."""
 
+import json
 import os
 import shutil
 import socket
@@ -267,14 +268,26 @@ def test_interrupted_fetch_is_completed(held_run, tmp_path, is_store_damaged):
     assert read_files(tmp_path / "out") == CONTENTS
 
 
+def downgrade_collected_run(held_run, *manifest_paths):
+    """Leave the files as 0.3.0 does, which recorded no collector."""
+    for host in held_run.hosts:
+        host.state.collector_path.unlink()
+    for path in (*manifest_paths, *(host.state.assignment_path for host in held_run.hosts)):
+        record = json.loads(path.read_text())
+        record.pop("collector_id", None)
+        del record["format_version"]
+        for key in ("epoch_format", "epoch_id", "directory"):
+            del record["layout"][key]
+        path.write_text(json.dumps(record))
+
+
 def test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector(
     held_run, tmp_path, capsys
 ):
     options = ("--endpoint", "rover", "--out", tmp_path / "out")
     held_run.run_command("stop")
     held_run.run_command("recv", *options)
-    for host in held_run.hosts:
-        (host.state.control_directory / "collector.json").unlink()
+    downgrade_collected_run(held_run)
     shutil.rmtree(held_run.directory)
     held_run.run_command("resume", "--hosts", held_run.hosts_path)
     capture_command(capsys, "recv", held_run.directory, *options)
@@ -286,8 +299,7 @@ def test_restored_directory_repeats_no_bundle_of_a_run_without_a_collector(held_
     backup = shutil.copytree(held_run.directory, tmp_path / "backup")
     held_run.run_command("stop")
     held_run.run_command("recv", *options)
-    for host in held_run.hosts:
-        (host.state.control_directory / "collector.json").unlink()
+    downgrade_collected_run(held_run, backup / "run.json")
     shutil.rmtree(held_run.directory)
     backup.rename(held_run.directory)
     held_run.run_command("resume")

@@ -15,7 +15,7 @@ from lighttime.migrations.unagreed_epochs import derive_required_epoch
 from lighttime.plan.errors import InputError
 
 A, B = (HostEntry("127.0.0.1", port, name) for port, name in enumerate("ab", 1))
-UNMIRRORED = Layout("0" * 16, ["x", "y"], [0, 1], 1.0, [A, B], has_identities=True)
+UNMIRRORED = Layout("0" * 16, ["x", "y"], [0, 1], 1.0, [A, B])
 
 
 def test_nodes_without_mirrors_move_before_the_clock_has_started():
@@ -86,7 +86,7 @@ def test_host_with_voter_only_gets_no_node_or_mirror():
 def test_old_disk_of_an_upgraded_run_is_outdated_once_its_clock_was_seen(
     tmp_path, served_epoch, expected
 ):
-    layout = Layout("0" * 16, ["x"], [0], 1.0, [A], epoch=1, has_stores=True)
+    layout = Layout("0" * 16, ["x"], [0], 1.0, [A], epoch=1, has_stores=True, epoch_format=1)
     manifest = Manifest(layout, 1, "real", served_epoch=served_epoch)
     disks = [HostInventory("a", 0, stores={0: 0})]
     assert derive_required_epoch(tmp_path, manifest, disks) == expected
@@ -102,7 +102,7 @@ def test_old_disk_of_an_upgraded_run_is_outdated_once_its_clock_was_seen(
     ],
 )
 def test_hosts_decide_whether_an_unagreed_epoch_has_served(tmp_path, disk, expected_epoch):
-    manifest = Manifest(replace(UNMIRRORED, epoch=1, required_epoch=0), 1, "real")
+    manifest = Manifest(replace(UNMIRRORED, epoch=1, required_epoch=0, epoch_format=2), 1, "real")
     assert derive_required_epoch(tmp_path, manifest, [disk, HostInventory()]) == expected_epoch
 
 

@@ -81,7 +81,7 @@ def test_run_that_release_0_1_0_has_told_to_close_reaches_the_end_again(
     for path in (run.directory / "run.json", host.state.assignment_path):
         record = json.loads(path.read_text())
         record.pop("has_finished", None)
-        del record["layout"]["has_identities"]
+        del record["layout"]["epoch_format"], record["format_version"]
         path.write_text(json.dumps(record))
     assert read_manifest(run.directory).has_finished
     run.restart_daemon(0)

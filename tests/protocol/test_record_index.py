@@ -7,6 +7,7 @@ from msgspec import msgpack
 
 from lighttime.emulator.payload_index import PayloadIndex
 from lighttime.ledger.schema import CLIENT_STREAM, FLOW_STREAM, REPORT_STREAM
+from lighttime.migrations.commits import migrate_commits
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER
 from lighttime.plan.model import Endpoint
 from lighttime.protocol.bp.header import (
@@ -118,7 +119,8 @@ class RandomHistory:
 def test_commits_of_both_format_versions_give_the_recorded_state(seed, version_1_count):
     history = RandomHistory(Random(seed))
     commits = [commit[1] for commit in history.commits[:version_1_count]]
-    state = DurableState(commits + [commit[2] for commit in history.commits[version_1_count:]])
+    commits += [commit[2] for commit in history.commits[version_1_count:]]
+    state = DurableState(migrate_commits(commits))
     history.check_bundles(state, flow_count=2)
     assert state.values == {name: numbers for name, numbers in history.values.items() if numbers}
     assert (state.time, state.max_lag) == history.clock

@@ -18,6 +18,7 @@ from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import is_process_alive
 from lighttime.cluster.local.stack_dumps import DUMP_SIGNAL
 from lighttime.cluster.placement.layout import Assignment
+from lighttime.migrations.run_records import migrate_run_record
 
 TIMEOUT_S = 120
 LOG_TAIL_LENGTH = 6000
@@ -87,7 +88,7 @@ def read_summary(run_directory):
 def find_local_hosts(directory):
     """Return a handle on each host's part of each run under `directory`."""
     return [
-        LocalHost(path.parents[1], read_record(path, Assignment).layout.run_id)
+        LocalHost(path.parents[1], read_record(path, Assignment, migrate_run_record).layout.run_id)
         for prefix in ("", "*/", "runs/*/", "*/runs/*/")
         for path in sorted(directory.glob(f"{prefix}control/assignment.json"))
     ]

@@ -34,7 +34,6 @@ class Launcher:
             mirror_hosts=mirror_hosts if configuration.is_mirrored else [],
             epoch_id="0",
             directory=self.directory.identity,
-            has_identities=True,
         )
         self.oracle.record_choice(None, EpochRecord(layout))
         self.write_manifest(layout, is_deployed=False)

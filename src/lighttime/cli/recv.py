@@ -132,9 +132,8 @@ def recv_command(
             else:
                 eid = client.resolve_endpoint(endpoint)
                 mailbox_name = f"{read_manifest(run_directory).layout.run_id}/{eid}"
-                earlier_name = f"{run_directory.resolve()}/{eid}"
                 # The directory is locked first, so that no other process acknowledges meanwhile.
-                with OutputDirectory(output_directory, mailbox_name, earlier_name) as output:
+                with OutputDirectory(output_directory, mailbox_name) as output:
                     with contextlib.suppress(InputError):  # no intact version, or an ended run
                         client.verify_stores([output.read_store_version()])
                     with client.open_receiver(endpoint, stream=True) as receiver:

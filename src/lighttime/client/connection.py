@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import Final, TypeVar
 from weakref import WeakSet
 
+from msgspec import DecodeError
+
 from lighttime.client.endpoints import RunEndedError, connect_to_node, read_run_identity
 from lighttime.client.errors import NodeUnreachableError, create_error
 from lighttime.client.store_version import format_store_version
@@ -233,7 +235,9 @@ class NodeConnection:
         hello = Hello(PROTOCOL_VERSION, *expected_node, self._client_id, self._connection_count)
         hello.frame = self._seen_frames.get(self._node, NO_FRAME)
         connection.send(encode_message(hello))
-        reply, _ = decode_message(self._wait_for_message(connection), REPLY_DECODER)
+        reply = None
+        with contextlib.suppress(DecodeError):
+            reply, _ = decode_message(self._wait_for_message(connection), REPLY_DECODER)
         if isinstance(reply, Failure) and reply.reason == "rolled_back":
             self._unanswered.clear()
             raise create_error(reply)

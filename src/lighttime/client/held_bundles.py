@@ -17,6 +17,7 @@ from lighttime.client.endpoints import MANIFEST_FILE_NAME, read_run_identity
 from lighttime.emulator.payload_verifier import match_red_part, zero_gaps
 from lighttime.ledger.checksum import CHECKSUM_PLACEHOLDER, has_valid_checksum, write_checksum
 from lighttime.ledger.schema import CLIENT_STREAM
+from lighttime.migrations.commits import migrate_commits
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import replace_file, sync_path
 from lighttime.protocol.bp.header import Header, get_stream_kind, list_header_fields
@@ -116,7 +117,7 @@ def _read_store(store_directory: Path, required_sequence: int) -> HeldBundles:
     for frame in frames:
         log_format.apply_records(records, frame)
         pieces = pieces.apply_frame(frame)
-    state = DurableState(records)
+    state = DurableState(migrate_commits(records))
     copies = []
     for hold in state.list_all_holds():
         header = hold.header

@@ -5,8 +5,8 @@ file is renamed, which is atomic and never replaces a file. A name that is liste
 therefore shows that its bundle was saved, whatever has become of the file since. The name stays
 listed until the node has the acknowledgement. A lock admits one process per mailbox.
 
-Without that kind of rename, and in releases up to 0.3.0, the file is linked instead. If a kill
-follows and the directory lacks the link, the user must decide whether the bundle was saved.
+Without that kind of rename, the file is linked instead. If a kill follows and the directory lacks
+the link, the user must decide whether the bundle was saved.
 """
 
 import ctypes
@@ -64,10 +64,6 @@ def _generate_candidates(name: str) -> Iterator[str]:
         yield candidate
 
 
-def _get_prefix(mailbox_name: str) -> str:
-    return f"{STAGING_PREFIX}{hashlib.sha256(os.fsencode(mailbox_name)).hexdigest()[:16]}-"
-
-
 @contextmanager
 def _hold_lock_file(path: Path) -> Iterator[None]:
     """Lock `path`, and remove it afterwards. Raise `EndpointBusyError` if it is locked."""
@@ -96,15 +92,13 @@ def _may_have_been_linked(path: Path) -> bool:
 
 
 class OutputDirectory(AbstractContextManager["OutputDirectory"]):
-    """Files in `directory`. `mailbox_name` identifies the run and the endpoint.
+    """Files in `directory`. `mailbox_name` identifies the run and the endpoint."""
 
-    `earlier_name` is the mailbox name with which releases up to 0.3.0 left staged files.
-    """
-
-    def __init__(self, directory: Path, mailbox_name: str, earlier_name: str = "") -> None:
+    def __init__(self, directory: Path, mailbox_name: str) -> None:
         create_directory(directory)
         self.path = directory
-        self._prefix = _get_prefix(mailbox_name)
+        digest = hashlib.sha256(os.fsencode(mailbox_name)).hexdigest()
+        self._prefix = f"{STAGING_PREFIX}{digest[:16]}-"
         self._list_path = directory / f"{self._prefix}saved"
         self._partial_path = directory / f"{self._prefix}partial"
         self._linking_path = directory / f"{self._prefix}linking"  # names the latest linked file
@@ -118,11 +112,6 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
             resources.callback(os.close, self._fd)
             resources.enter_context(_hold_lock_file(directory / f"{self._prefix}lock"))
             self._saved_names = self._read_list()  # the staging names of unacknowledged files
-            if earlier_name:
-                earlier_paths = list(directory.glob(f"{_get_prefix(earlier_name)}*"))
-                self._resolve_linked_files(earlier_paths)
-                for path in earlier_paths:
-                    path.unlink(missing_ok=True)
             self._discard_staged_files()
             self._resources = resources.pop_all()
         # Creating, syncing and renaming files take similar times, so batches overlap in them.
@@ -190,35 +179,28 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
                     "and repeat the command"
                 )
 
-    def _resolve_linked_files(self, paths: list[Path]) -> None:
-        """List those staged `paths` that may have been linked, and delete or set aside each."""
-        names = {
-            path: f"{self._prefix}{path.name[len(self._prefix) :]}"
-            for path in paths
-            if _may_have_been_linked(path)
-        }
-        if not names:
-            return
+    def _resolve_linked_file(self, path: Path) -> None:
+        """List the staged file `path`, which may have been linked, and delete or move it."""
         inodes = set()
-        for path in self.path.iterdir():
-            if not path.name.startswith(STAGING_PREFIX):
+        for other_path in self.path.iterdir():
+            if not other_path.name.startswith(STAGING_PREFIX):
                 with suppress(FileNotFoundError):
-                    inodes.add(path.lstat().st_ino)
-        self._saved_names.update(names.values())
+                    inodes.add(other_path.lstat().st_ino)
+        self._saved_names.add(path.name)
         self._write_list(self._saved_names)
-        for path, name in names.items():
-            if path.lstat().st_ino in inodes:
-                path.unlink()
-            else:
-                create_directory(self._uncertain_directory)
-                path.rename(self._uncertain_directory / name)
-                sync_path(self._uncertain_directory)
+        if path.lstat().st_ino in inodes:
+            path.unlink()
+        else:
+            create_directory(self._uncertain_directory)
+            path.rename(self._uncertain_directory / path.name)
+            sync_path(self._uncertain_directory)
 
     def _discard_staged_files(self) -> None:
         """Remove the staged files, once the list has only the names of saved bundles."""
         if self._linking_path.exists():
             path = self.path / self._linking_path.read_text()
-            self._resolve_linked_files([path] if path.is_file() else [])
+            if path.is_file() and _may_have_been_linked(path):
+                self._resolve_linked_file(path)
             self._linking_path.unlink()
         staged_paths = list(self.path.glob(f"{self._prefix}[0-9]*"))
         self._saved_names -= {path.name for path in staged_paths}

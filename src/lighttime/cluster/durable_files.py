@@ -1,5 +1,6 @@
 """Small JSON records that are replaced atomically and survive power loss."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -19,10 +20,12 @@ def write_record(path: Path, record: object, *, sync: bool = True) -> None:
         sync_path(path.parent)
 
 
-def read_record(path: Path, record_type: type[RecordT]) -> RecordT | None:
+def read_record(
+    path: Path, record_type: type[RecordT], migrate: Callable[[bytes], bytes] = bytes
+) -> RecordT | None:
     """Return the JSON record at `path`, or None if there is no such file."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=record_type)
+        return msgspec.json.decode(migrate(path.read_bytes()), type=record_type)
     except (FileNotFoundError, NotADirectoryError):
         return None
     except msgspec.DecodeError as error:

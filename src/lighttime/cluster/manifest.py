@@ -14,6 +14,7 @@ from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Layout, Origin
+from lighttime.migrations.run_records import migrate_run_record
 from lighttime.plan.directory_pin import pin_directory
 from lighttime.plan.errors import InputError
 
@@ -39,7 +40,7 @@ class Manifest(msgspec.Struct, frozen=True):
     is_audited: bool = False
     failure: str = ""
     is_rebuilt: bool = False  # from the hosts
-    format_version: Literal[1, 2] = 1  # see `Layout.get_format_version`
+    format_version: Literal[3] = 3
 
 
 def get_lock_path(
@@ -50,24 +51,16 @@ def get_lock_path(
 
 def read_manifest(run_directory: Path, run_id: str | None = None) -> Manifest:
     """With `run_id`, raise InputError if the directory has been replaced by another run's."""
-    path = run_directory / MANIFEST_NAME
-    manifest = read_record(path, Manifest)
+    manifest = read_record(run_directory / MANIFEST_NAME, Manifest, migrate_run_record)
     if manifest is None:
         raise InputError(f"{run_directory}: not a run directory; it has no {MANIFEST_NAME}")
     if run_id not in (None, manifest.layout.run_id):
         raise InputError(f"{run_directory}: holds run {manifest.layout.run_id}, not {run_id!r}")
-    if manifest.is_stopping and not manifest.layout.has_identities and not manifest.layout.speed:
-        # Release 0.1.0 does not tell the plan's end from a stop. Assuming the end loses nothing.
-        has_finished = (read_record(path, dict) or {}).get("has_finished", True)
-        return msgspec.structs.replace(manifest, has_finished=has_finished)
     return manifest
 
 
-def write_manifest(run_directory: Path, manifest: Manifest) -> Manifest:
-    version = manifest.layout.get_format_version()
-    manifest = msgspec.structs.replace(manifest, format_version=version)
+def write_manifest(run_directory: Path, manifest: Manifest) -> None:
     write_record(run_directory / MANIFEST_NAME, manifest)
-    return manifest
 
 
 @contextmanager
@@ -106,5 +99,5 @@ def _apply_changes(
             return previous
         manifest = msgspec.structs.replace(previous, **changes)
         if manifest != previous:
-            manifest = write_manifest(directory, manifest)
+            write_manifest(directory, manifest)
     return manifest

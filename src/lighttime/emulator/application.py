@@ -14,11 +14,10 @@ from lighttime.emulator.client_submissions import ClientSubmissions, DeferredDis
 from lighttime.emulator.context import STATUS_WALL_ORIGIN, NodeContext
 from lighttime.emulator.descriptors import compute_max_client_descriptor
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
+from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.plan.units import describe_duration
 from lighttime.protocol.agent import Agent
-from lighttime.protocol.bp.header import Header
-from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.mailbox import (
     Mailbox,
     commit_active_services,
@@ -94,6 +93,9 @@ class ApplicationPort(MailboxReader):
         else:
             callback()
 
+    def get_node(self) -> EmulatedNode:
+        return self._node_loop.node
+
     def get_store(self) -> Store:
         return self._node_loop.node.committer.store
 
@@ -132,18 +134,10 @@ class ApplicationPort(MailboxReader):
     def is_mailbox_claimed(self, kind: MailboxKind, service: int) -> bool:
         return (kind, service) in self._claims
 
-    def reassign_submissions(
-        self, service: int, find_service: Callable[[Header, Callable[[], memoryview | None]], int]
-    ) -> None:
-        """Call `find_service` with the header of each first fragment, and a reader of its bytes."""
-        node = self._node_loop.node
-
-        def find_range_service(fragment: BundleRange) -> int:
-            header = fragment.holding.header
-            read_payload = partial(node.payloads.read_bundle, header, fragment.first, fragment.gaps)
-            return find_service(header, read_payload)
-
-        node.agent.delivery.reassign_submissions(service, find_range_service)
+    def move_entry(self, service: int, number: int, target_service: int) -> None:
+        """Move the bundles up to entry `number` to the end of another mailbox."""
+        for entry in self.get_mailbox("bundles", service).acknowledge(number):
+            self.get_mailbox("bundles", target_service).append(entry)
 
     def list_fragments(self, stream: int, sequence: int) -> list[Fragment]:
         ranges = self._node_loop.node.agent.delivery.list_handed_over(stream, sequence)

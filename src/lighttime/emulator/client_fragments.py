@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import count, islice, tee
 from typing import Final, NamedTuple
 
+from lighttime.migrations.routing_tables import migrate_routing_tables
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER
 from lighttime.plan.fragments import (
     MAX_FRAGMENT_COUNT,
@@ -21,7 +22,6 @@ from lighttime.protocol.routing.graph import (
     WINDOW_OFFSET,
     compute_window_volumes,
 )
-from lighttime.protocol.routing.old_tables import upgrade_tables
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.scenario.run_config import PlanRevision, RunConfig
@@ -221,7 +221,7 @@ class FragmentSizer:
     def _load_routing(self, now: int) -> tuple[PlanRevision, RouteSearch, PolicyRestrictions]:
         revision = [known for known in self._revisions if known.time <= now][-1]
         if self._routing is None or self._routing[0] is not revision:
-            upgrade_tables(self._run_config.plan, revision.routing_tables)
+            migrate_routing_tables(self._run_config.plan, revision.routing_tables)
             delay = self._run_config.settings.processing_delay
             search = RouteSearch(revision.routing_tables, delay)
             self._routing = revision, search, PolicyRestrictions(self._run_config.plan, search)

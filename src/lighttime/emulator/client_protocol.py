@@ -73,7 +73,7 @@ class Offer(msgspec.Struct, array_like=True, gc=False):
 
 
 class Hello(Message):
-    """The first request, and its reply. The defaults decode a greeting of an earlier version.
+    """The first request, and its reply.
 
     The request names the node that the client expects, and the reply the one that it has reached.
     A connection ends the connection with the same `client_id` and a lower `connection_number`.
@@ -82,9 +82,9 @@ class Hello(Message):
     """
 
     version: int
-    run_id: str = ""
-    epoch: int = 0
-    node: int = -1
+    run_id: str
+    epoch: int
+    node: int
     client_id: bytes = b""
     connection_number: int = 0
     frame: FrameId = NO_FRAME

@@ -20,6 +20,7 @@ from lighttime.emulator.sync.frame_log import (
 )
 from lighttime.emulator.sync.frame_message import MessageHeader
 from lighttime.emulator.sync.synchronizer import Synchronizer
+from lighttime.migrations.commits import migrate_commits
 from lighttime.plan.constants import HOUR, NEVER
 from lighttime.plan.file_system import replace_file, sync_path
 from lighttime.protocol.custody.recovery import DurableState
@@ -88,7 +89,9 @@ def recover_store(context: NodeContext) -> tuple[Store, Recovery]:
     """Open the node's store. A disposable one that is corrupt is replaced by an empty one."""
     store = context.open_store()
     try:
-        return store, store.recover()
+        recovery = store.recover()
+        recovery.records[:] = migrate_commits(recovery.records)
+        return store, recovery
     except CorruptStoreError as error:
         if not context.is_store_disposable:
             raise

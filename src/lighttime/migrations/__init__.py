@@ -1,1 +1,1 @@
-"""Reads the state that earlier releases have left on disk."""
+"""Converts what earlier releases have left on disk. docs/storage.md lists each conversion."""

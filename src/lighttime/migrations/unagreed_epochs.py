@@ -5,20 +5,23 @@ derives that once from the hosts' disks, and begins an agreed epoch.
 """
 
 from pathlib import Path
+from typing import TYPE_CHECKING
 
-from lighttime.client.endpoints import ENDPOINTS_FILE_NAME
-from lighttime.cluster.manifest import Manifest
-from lighttime.cluster.placement.epochs import HostInventory
-from lighttime.cluster.placement.layout import Layout
+from lighttime.migrations.run_records import FORMAT_VERSION, UNAGREED_EPOCH_FORMAT
+
+if TYPE_CHECKING:
+    from lighttime.cluster.manifest import Manifest
+    from lighttime.cluster.placement.epochs import HostInventory
+    from lighttime.cluster.placement.layout import Layout
 
 
-def is_unagreed(layout: Layout) -> bool:
-    """Return whether a release up to 0.4.0 began this epoch of a run that has voters."""
-    return layout.has_voters() and not layout.epoch_id
+def is_unagreed(layout: "Layout") -> bool:
+    """Return whether a release up to 0.4.0 began this epoch of a paced run. No node runs in it."""
+    return layout.speed is not None and layout.epoch_format != FORMAT_VERSION
 
 
 def derive_required_epoch(
-    run_directory: Path, manifest: Manifest, inventories: list[HostInventory]
+    run_directory: Path, manifest: "Manifest", inventories: list["HostInventory"]
 ) -> int:
     """Return the last epoch that may have served. The hosts are deactivated, or it has served."""
     layout = manifest.layout
@@ -29,12 +32,12 @@ def derive_required_epoch(
         return layout.epoch
     names = set(map(layout.get_host_name, layout.list_replica_hosts()))
     current_names = names & {item.name for item in inventories if item.epoch == layout.epoch}
-    if layout.has_identities:  # each host with a replica had a record before the clock started
+    if layout.epoch_format == UNAGREED_EPOCH_FORMAT:  # each replica's host recorded the start
         return layout.epoch if manifest.is_deployed and not current_names else layout.required_epoch
     # Releases up to 0.3.0 started the clock without a record, once every node had a store.
     nodes = {node for item in inventories for node in (*item.stores, *item.mirrors)}
     may_be_complete = current_names != names or len(nodes) == len(layout.node_names)
-    is_deployed = (run_directory / ENDPOINTS_FILE_NAME).exists()
+    is_deployed = (run_directory / "endpoints.json").exists()
     if not (manifest.has_started or layout.has_stores or (is_deployed and may_be_complete)):
         return layout.required_epoch
     # Its launcher may have died before all hosts had their assignments.

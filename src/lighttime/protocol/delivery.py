@@ -74,27 +74,9 @@ class _TimedQueue(ReadyQueue):
         super().__init__()
         self._context = context
         self._on_timeout = on_timeout
-        self._new_ranges: dict[int, BundleRange] | None = None  # by `queue_order`, once requested
-
-    def take_new_ranges(self) -> list[BundleRange]:
-        """Return the ranges that no earlier call has returned, after expanding placeholders."""
-        if self._new_ranges is None:
-            for bundle_range in self.list_ranges():
-                if bundle_range.owner is self:
-                    bundle_range.holding.expand_ranges()
-        ranges = self.list_ranges() if self._new_ranges is None else list(self._new_ranges.values())
-        self._new_ranges = {}
-        return ranges
-
-    def untrack_range(self, bundle_range: BundleRange) -> None:
-        super().untrack_range(bundle_range)
-        if self._new_ranges is not None:
-            self._new_ranges.pop(bundle_range.queue_order, None)
 
     def track_range(self, bundle_range: BundleRange) -> None:
         super().track_range(bundle_range)
-        if self._new_ranges is not None:
-            self._new_ranges[bundle_range.queue_order] = bundle_range
         expiry = bundle_range.get_expiry()
         if self._context.now <= expiry <= self._context.plan_end:
             self._context.set_timer(CallbackTimer(partial(self._on_timeout, bundle_range)), expiry)
@@ -206,21 +188,7 @@ class Delivery:
         """Offer receivers the client submission that the range completes, or a placeholder's."""
         self.client_arrival_count += 1
         bundle_range.rank = bundle_range.rank or self.client_arrival_count
-        bundle_range.move_to(self._get_queue(bundle_range.holding.header.destination_service))
-
-    def reassign_submissions(
-        self, service: int, find_service: Callable[[BundleRange], int]
-    ) -> None:
-        """Offer each waiting submission of `service` at `find_service(first_fragment)` instead.
-
-        Each is examined once. That is not durable, so it is examined again after a restart.
-        """
-        for head in self._get_queue(service).take_new_ranges():
-            assembly = self._assemblies.get((head.holding.stream, head.first))
-            fragments = [head] if assembly is None else assembly.list_ranges()
-            target_service = find_service(min(fragments, key=attrgetter("holding.offset")))
-            if target_service != service:
-                head.move_to(self._get_queue(target_service))
+        bundle_range.move_to(self.get_queue(bundle_range.holding.header.destination_service))
 
     def list_incomplete_ranges(self) -> list[BundleRange]:
         return [
@@ -305,7 +273,7 @@ class Delivery:
         assembly.charge += holding.charge
         return assembly
 
-    def _get_queue(self, service: int) -> _TimedQueue:
+    def get_queue(self, service: int) -> ReadyQueue:
         if service not in self._ready:
             on_timeout = partial(self._hand_over_expiring, service)
             self._ready[service] = _TimedQueue(self._context, on_timeout)

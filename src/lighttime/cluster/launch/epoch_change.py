@@ -252,7 +252,7 @@ class _Attempt:
 
     def _find_required_epoch(self, survey: Survey | None, inventories: list[HostInventory]) -> int:
         manifest, layout = self.manifest, self.manifest.layout
-        if layout.speed is not None and (is_unagreed(layout) or not layout.has_identities):
+        if is_unagreed(layout):
             return derive_required_epoch(self._run_directory, manifest, inventories)
         has_started = survey.record.has_started if survey else manifest.served_epoch == layout.epoch
         return find_required_epoch(layout, has_started, inventories, self._is_deployed())

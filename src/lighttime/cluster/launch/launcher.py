@@ -25,11 +25,7 @@ from lighttime.cluster.launch.epoch_change import renew_epoch
 from lighttime.cluster.launch.interrupts import request_stop_on_signal
 from lighttime.cluster.launch.monitor import Monitor, StatusCallback
 from lighttime.cluster.launch.preflight import ResourceModel
-from lighttime.cluster.launch.run_recovery import (
-    describe_run,
-    fetch_run,
-    record_earlier_collection,
-)
+from lighttime.cluster.launch.run_recovery import describe_run, fetch_run
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.local_host import LocalHost
@@ -205,7 +201,6 @@ class Launcher:
                     hosts = hosts_file.hosts if hosts_file else manifest.layout.hosts
                     key = read_key(hosts_file.key_file if hosts_file else Path(manifest.key_file))
                     provisioning.hold_daemons(resources, hosts, key)
-                    record_earlier_collection(directory, manifest, hosts, key)
                 manifest = renew_epoch(directory, manifest, hosts_file, force=force)
                 if manifest.layout.is_forced:
                     self.on_warning(

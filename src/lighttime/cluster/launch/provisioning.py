@@ -69,7 +69,7 @@ def create_layout(
     """
     names = [node.name for node in run_config.plan.nodes]
     run_id = secrets.token_hex(8)
-    layout = Layout(run_id, names, [0] * len(names), run_config.speed, has_identities=True)
+    layout = Layout(run_id, names, [0] * len(names), run_config.speed)
     if hosts_file is None:
         return layout
     hosts = hosts_file.list_workers()
@@ -188,8 +188,7 @@ def has_damaged_input(host: Host) -> bool:
 
 
 def create_assignment(manifest: Manifest, host_index: int) -> Assignment:
-    layout = strip_launcher_keys(manifest.layout)
-    return Assignment(layout, host_index, manifest.origin, layout.get_format_version())
+    return Assignment(strip_launcher_keys(manifest.layout), host_index, manifest.origin)
 
 
 def install_epoch(run_directory: Path, manifest: Manifest, index: int, host: Host) -> None:

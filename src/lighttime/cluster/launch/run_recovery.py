@@ -7,13 +7,12 @@ from pathlib import Path, PurePosixPath
 
 import msgspec
 
-from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.provisioning import create_manifest, create_origin
-from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, read_manifest, update_manifest
-from lighttime.cluster.placement.layout import HostEntry, Layout, Origin, restore_launcher_keys
+from lighttime.cluster.manifest import MANIFEST_NAME, Manifest
+from lighttime.cluster.placement.layout import Origin, restore_launcher_keys
 from lighttime.cluster.remote.hosts_file import HostsFile
-from lighttime.cluster.remote.messages import LATE_COLLECTOR_ID, StoredRun
-from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
+from lighttime.cluster.remote.messages import StoredRun
+from lighttime.cluster.remote.remote_host import DaemonClient
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
@@ -71,50 +70,6 @@ def _download_input(
     raise InputError("\n".join([f"no host has an intact input of run {run_id}", *problems]))
 
 
-def may_be_collected(layout: Layout, runs: dict[str, StoredRun]) -> bool:
-    """`runs` is by host name. Hosts without nodes count unless all with nodes are stopping."""
-    names = set(map(layout.get_host_name, layout.node_hosts))
-    # A host without the stop marker may have a disk that predates the export.
-    are_current = all(name in runs and runs[name].is_stopping for name in names)
-    return any(runs[name].is_exported for name in (names if are_current else runs))
-
-
-def record_earlier_collection(
-    run_directory: Path, manifest: Manifest, hosts: list[HostEntry], key: bytes
-) -> None:
-    """Keep a restored or copied directory from serving receivers after another one's export.
-
-    The hosts cannot refuse its claim, because releases up to 0.3.0 recorded no collector.
-    """
-    layout = manifest.layout
-    if layout.speed is None or manifest.closed_nodes:
-        return
-    requested = msgspec.structs.replace(layout, hosts=hosts)
-    with contextlib.closing(Deployment.connect(requested, key)) as deployment:
-        runs = {
-            host: run
-            for host in deployment.hosts
-            if isinstance(host, RemoteHost)
-            for run in host.list_runs()
-            if run.layout.run_id == layout.run_id
-        }
-        # This directory's own stop explains the stop markers of the hosts without nodes.
-        names = set(map(layout.get_host_name, layout.node_hosts))
-        evidence = {
-            host.entry.name: run
-            for host, run in runs.items()
-            if host.entry.name in names or not manifest.is_stopping
-        }
-        # Another launcher of this directory records its ID before it asks for an export.
-        collector_id = read_manifest(run_directory).collector_id
-        if not collector_id and may_be_collected(layout, evidence):
-            collector_id = LATE_COLLECTOR_ID
-            update_manifest(run_directory, run_id=layout.run_id, collector_id=collector_id)
-        if collector_id == LATE_COLLECTOR_ID and not layout.has_identities:
-            for host in runs:  # the deployment can erase the evidence that a later rebuild needs
-                host.claim_mailboxes(collector_id)
-
-
 def fetch_run(
     resources: contextlib.ExitStack, run_directory: Path, hosts_file: HostsFile, run_id: str | None
 ) -> tuple[RunConfig, Manifest]:
@@ -129,13 +84,12 @@ def fetch_run(
     clients = [client for run, client in holdings if run.layout.run_id == layout.run_id]
     run_config = _download_input(resources, clients, layout.run_id)
     layout = restore_launcher_keys(layout, hosts_file.hosts)
-    runs = {c.entry.name: run for run, c in holdings if run.layout.run_id == layout.run_id}
+    runs = [run for run, _ in holdings if run.layout.run_id == layout.run_id]
     return run_config, msgspec.structs.replace(
         create_manifest(run_config, layout, selected.origin, hosts_file),
         # Only the hosts can now show that the epoch has not served.
         has_started=True,
         is_deployed=True,
         is_rebuilt=True,
-        is_stopping=any(run.is_stopping for run in runs.values()),
-        collector_id=LATE_COLLECTOR_ID if may_be_collected(layout, runs) else "",
+        is_stopping=any(run.is_stopping for run in runs),
     )

@@ -18,6 +18,7 @@ from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.local.process_lock import ProcessLock, kill_holders, kill_unlinked_holders
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator import context
+from lighttime.migrations.run_records import migrate_run_record
 from lighttime.plan.directory_pin import resolve_pinned_paths
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import MAX_NAME_SIZE, replace_file, shorten_name, sync_path
@@ -105,6 +106,7 @@ class HostState:
         self.served_path = self.control_directory / "served.json"  # see `Host.record_service`
         self.catch_up_path = self.control_directory / "catch-up.json"  # exists after a restore
         self.removed_path = self.control_directory / "removed"  # exists once stores are deleted
+        self.collector_path = self.control_directory / "collector.json"  # see `ClaimMailboxes`
         self.failure_path = self.control_directory / "failure.json"
         self.snapshot_path = self.control_directory / "status.json"
         self.supervisor_log_path = self.log_directory / "supervisor.txt"
@@ -152,7 +154,7 @@ class HostState:
         return self.log_directory / f"{stem}.log"
 
     def read_assignment(self) -> Assignment | None:
-        return read_record(self.assignment_path, Assignment)
+        return read_record(self.assignment_path, Assignment, migrate_run_record)
 
     def read_served_epoch(self) -> int:
         try:

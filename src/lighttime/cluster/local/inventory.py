@@ -9,8 +9,9 @@ from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.mirror.witness import get_witness_path
+from lighttime.migrations.host_files import derive_identities
 from lighttime.store.errors import StoreError
-from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity, write_identity
+from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.layout import CURRENT_NAME, get_watermark_path, has_files, read_active_segment
 from lighttime.store.log_format import Frame
 from lighttime.store.watermark import read_watermark
@@ -101,34 +102,16 @@ def read_commit_extents(
     return extents
 
 
-def adopt_replicas(state: HostState, assignment: Assignment) -> None:
-    """Before `assignment` is replaced, store the identities that only it implies."""
-    if not assignment.layout.has_identities:
-        for directory, identity in _list_replicas(state, assignment):
-            write_identity(directory, identity)
-
-
 def _list_replicas(
     state: HostState, assignment: Assignment
 ) -> Iterator[tuple[Path, ReplicaIdentity]]:
-    """Releases up to 0.3.0 wrote no identity. Their replicas count only where they are assigned."""
-    layout, host = assignment.layout, assignment.host
+    layout = assignment.layout
     if layout.speed is None:
         return
-    has_served = state.read_served_epoch() == layout.epoch
+    implied_identities = derive_identities(state, assignment)
     for node, name in enumerate(layout.node_names):
-        mirror_hosts = layout.mirror_hosts[node : node + 1]
-        if not has_served:
-            mirror_hosts += layout.get_previous_mirrors(node)
-        for directory, is_assigned in (
-            (state.get_store_directory(name), layout.node_hosts[node] == host),
-            (state.mirror_directory / str(node), host in mirror_hosts),
-        ):
-            if not has_files(directory):
-                continue
-            identity = read_identity(directory)
-            if identity is None and is_assigned and not layout.has_identities:
-                host_name = layout.get_host_name(host)
-                identity = ReplicaIdentity(layout.run_id, node, host_name, layout.epoch)
+        directories = state.get_store_directory(name), state.mirror_directory / str(node)
+        for directory in filter(has_files, directories):
+            identity = read_identity(directory) or implied_identities.get(directory)
             if identity is not None and (identity.run_id, identity.node) == (layout.run_id, node):
                 yield directory, identity

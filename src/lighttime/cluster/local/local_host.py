@@ -16,7 +16,7 @@ from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
-from lighttime.cluster.local.inventory import adopt_replicas, read_inventory
+from lighttime.cluster.local.inventory import read_inventory
 from lighttime.cluster.local.process_lock import (
     ProcessLock,
     get_process_state,
@@ -44,6 +44,7 @@ from lighttime.emulator.context import (
     STATUS_STEP_COUNT,
     STATUS_WALL_ORIGIN,
 )
+from lighttime.migrations.host_files import migrate_host_files
 from lighttime.plan.file_system import sync_path, sync_tree
 from lighttime.store.errors import StoreError
 
@@ -137,7 +138,7 @@ class LocalHost:
             )
         self.kill_nodes(assignment.layout.epoch)
         if installed is not None:
-            adopt_replicas(state, installed)
+            migrate_host_files(state, installed)
             if state.served_path.exists():  # if damaged, it stands for `installed`
                 write_record(state.served_path, state.read_served_epoch())
         progress = state.restore_progress(map(NodeStatus, assignment.get_nodes()))

@@ -88,9 +88,6 @@ def export_results(state: HostState, exporter: StoreExporter) -> None:
     If a store is missing, corrupt or not the closed one, raise `StoreError`.
     """
     assignment = _require_assignment(state)
-    if assignment.layout.hosts:  # the exports of releases up to 0.3.0 may have filled the disk
-        for path in state.directory.glob("held/*.payload"):
-            path.unlink()
     retry_on_full_disk(state.directory, exporter.export_stores)
     if _has_held_files(assignment.layout):
         export = partial(_export_bundles, state, assignment.layout, assignment.get_nodes())

@@ -207,8 +207,6 @@ class HostServices:
             )
         host_name = layout.get_host_name(self._host)
         is_disposable = self._is_store_disposable(node)
-        # Nodes of releases up to 0.3.0, which record no epoch, may have run until an upgrade.
-        is_epoch_required = has_served and layout.has_identities
         watermark_path = get_watermark_path(self._state.directory, node)
         if layout.is_forced and not has_served:  # the operator accepts the loss of earlier commits
             for path in (watermark_path, directory / WATERMARK_NAME):
@@ -220,7 +218,7 @@ class HostServices:
             replicator=replicator,
             witness=self._create_witness(node, has_served),
             identity=ReplicaIdentity(layout.run_id, node, host_name, layout.epoch, is_disposable),
-            required_epoch=layout.epoch if is_epoch_required else layout.required_epoch,
+            required_epoch=layout.epoch if has_served else layout.required_epoch,
             checks_client_frames=not layout.is_forced,
             is_clock_running=lambda: status[STATUS_WALL_ORIGIN] != 0,
             report_progress=report_progress,

@@ -108,7 +108,6 @@ def plan_epoch(
         relocate_nodes(layout, hosts, store_hosts, mirror_hosts),
         has_stores=min(min_epochs) > NO_EPOCH,
         required_epoch=min(min_epochs),
-        has_identities=True,
         has_confirmed_frames=layout.has_confirmed_frames or _is_newest_epoch_confirmed(inventories),
         is_forced=layout.is_forced or is_forced,
     )

@@ -5,6 +5,8 @@ from typing import Annotated, Final, Literal
 
 import msgspec
 
+from lighttime.migrations.run_records import FORMAT_VERSION
+
 DEFAULT_PORT: Final = 4600
 
 RUN_ID_PATTERN: Final = r"^[0-9a-f]{16}\Z"
@@ -53,11 +55,11 @@ class Layout(msgspec.Struct, frozen=True):
     mirror_hosts: list[int] = []  # empty if logs are not mirrored
     previous_mirror_hosts: list[list[int]] = []
     epoch: int = 0  # raised whenever nodes move; processes of an earlier epoch are fenced
-    epoch_id: str = ""  # random; empty without hosts, or if a release up to 0.4.0 began it
+    epoch_id: str = ""  # random; empty without hosts
     directory: DirectoryIdentity = DirectoryIdentity()  # whose launcher began this epoch
     has_stores: bool = False  # the clock has started in an earlier epoch
     required_epoch: int = -1  # the last such epoch; a replica of an earlier one is out of date
-    has_identities: bool = False  # False if a release up to 0.3.0 began this epoch
+    epoch_format: int = FORMAT_VERSION  # of the release that began it; only `migrations` reads it
     # A node has committed under the clock in an earlier epoch, so none may be recomputed.
     has_confirmed_frames: bool = False
     had_witnessed_mirrors: bool = False  # a host mirrored itself beside others in an earlier epoch
@@ -66,10 +68,6 @@ class Layout(msgspec.Struct, frozen=True):
     def has_voters(self) -> bool:
         """Return whether its epochs need a majority. An unpaced run can be recomputed instead."""
         return bool(self.hosts) and self.speed is not None
-
-    def get_format_version(self) -> Literal[1, 2]:
-        """Return the version of a file with this layout. Releases without voters refuse 2."""
-        return 2 if self.epoch_id else 1
 
     def get_nodes(self, host: int) -> list[int]:
         return [node for node, node_host in enumerate(self.node_hosts) if node_host == host]
@@ -130,7 +128,7 @@ class Assignment(msgspec.Struct, frozen=True):
     layout: Layout
     host: int
     origin: Origin = Origin()
-    format_version: Literal[1, 2] = 1  # see `Layout.get_format_version`
+    format_version: Literal[3] = 3
 
     def get_nodes(self) -> list[int]:
         return self.layout.get_nodes(self.host)
@@ -153,7 +151,7 @@ def relocate_nodes(
     which preserves their groups, to the host that has the fewest nodes. A node goes to another
     host only if that has its store. The hosts with `voter_only` are last in `hosts`.
     """
-    layout = msgspec.structs.replace(layout, epoch=layout.epoch + 1)
+    layout = msgspec.structs.replace(layout, epoch=layout.epoch + 1, epoch_format=FORMAT_VERSION)
     if not layout.hosts:
         return layout
     indexes = {host.name: index for index, host in enumerate(hosts) if not host.voter_only}

@@ -206,11 +206,11 @@ class RequestServer:
             return retry_on_full_disk(state.directory, partial(list_result_files, state))
 
     def _claim_mailboxes(self, host: LocalHost, collector_id: str) -> bool:
-        path = host.state.control_directory / "collector.json"
+        path = host.state.collector_path
         with hold_file_lock(host.state.control_directory / EXPORT_LOCK_NAME):
             if not path.exists():
                 retry_on_full_disk(path.parent, partial(write_record, path, collector_id))
-            return read_record(path, str) == collector_id != messages.LATE_COLLECTOR_ID
+            return read_record(path, str) == collector_id
 
     def _remove_run(self, host: LocalHost) -> None:
         """The assignment stays, to tell a host that returns late that its epoch is over."""

@@ -22,9 +22,7 @@ from lighttime.store.payload_ranges import read_payload_ranges
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 7
-# Of a run directory that was rebuilt after an export. Releases up to 0.3.0 recorded no collector.
-LATE_COLLECTOR_ID: Final = "late"
+PROTOCOL_VERSION: Final = 8
 HEARTBEAT_INTERVAL_S: Final = 0.5
 TRIAL_RESULT_NAME: Final = "result"
 _CHUNK_SIZE: Final = 1 << 20
@@ -73,7 +71,6 @@ class StoredRun(msgspec.Struct, frozen=True):
     origin: Origin
     is_stopping: bool
     is_removed: bool
-    is_exported: bool = False  # a launcher may have collected the results
 
 
 class RunRequest(Request, frozen=True):
@@ -161,10 +158,7 @@ class CollectHeldBundles(RunRequest, frozen=True):
 
 
 class ClaimMailboxes(RunRequest, frozen=True):
-    """The reply is whether `collector_id` is the first that has been sent for the run.
-
-    It is False for `LATE_COLLECTOR_ID`, and after it for all others.
-    """
+    """The reply is whether `collector_id` is the first that has been sent for the run."""
 
     collector_id: str
 

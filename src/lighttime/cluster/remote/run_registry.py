@@ -25,6 +25,7 @@ from lighttime.cluster.remote.disk_check import check_disk
 from lighttime.cluster.remote.messages import StoredRun
 from lighttime.cluster.remote.remote_host import probe_daemons
 from lighttime.cluster.remote.voting_host import VotingHost
+from lighttime.migrations.host_files import migrate_stop_file
 from lighttime.migrations.unagreed_epochs import is_unagreed
 from lighttime.plan.errors import InputError
 from lighttime.store.file_io import create_directory
@@ -33,14 +34,6 @@ _SUPERVISOR_CHECK_INTERVAL_S: Final = 0.2
 _CONFIRMATION_INTERVAL_S: Final = 0.5
 _PEER_CHECK_INTERVAL_S: Final = 5.0
 _logger: Final = logging.getLogger(__name__)
-
-
-def _migrate_stop_file(state: HostState) -> None:
-    """Like `read_manifest`, take a stop by release 0.1.0, without frame logs, for the end."""
-    if state.stop_path.exists() and not state.frame_directory.exists():
-        assignment = state.read_assignment()
-        if assignment and assignment.layout.speed is None and not assignment.layout.has_identities:
-            state.finished_path.touch()
 
 
 class RunRegistry:
@@ -106,11 +99,7 @@ class RunRegistry:
             if assignment is not None:
                 # A new launcher decides again that the run has finished.
                 is_stopping = state.stop_path.exists() and not state.finished_path.exists()
-                is_exported = any(state.ledger_directory.glob("*.parquet"))
-                # A host with only mirrors exports nothing, and up to 0.3.0 recorded no collector.
-                if not (assignment.get_nodes() or assignment.layout.has_identities):
-                    is_exported |= state.stop_path.exists()
-                flags = is_stopping, state.removed_path.exists(), is_exported
+                flags = is_stopping, state.removed_path.exists()
                 runs.append(StoredRun(assignment.layout, assignment.origin, *flags))
         return runs
 
@@ -122,7 +111,7 @@ class RunRegistry:
             if host.state.active_path.exists():
                 with contextlib.suppress(InputError, OSError):  # the supervisor reports both
                     host.kill_other_release()
-                    _migrate_stop_file(host.state)
+                    migrate_stop_file(host.state)
                 self.watch_run(host.state.run_id)
 
     def watch_run(self, run_id: str) -> None:

@@ -22,12 +22,3 @@ def map_external_nodes(run_config: RunConfig) -> dict[int, Endpoint]:
             endpoints[number] = Endpoint(listener.node, service)
             mailbox_counts[listener.node] += 1
     return endpoints
-
-
-def map_shared_services(run_config: RunConfig) -> dict[int, int]:
-    """Return the service of each external node up to version 0.3.0, which counted per listener."""
-    return {
-        number: FIRST_EXTERNAL_SERVICE + index
-        for listener in run_config.tcpcl_listeners
-        for index, number in enumerate(listener.peer_numbers)
-    }

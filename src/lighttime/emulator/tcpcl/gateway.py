@@ -2,7 +2,6 @@
 
 import logging
 import os
-from collections.abc import Callable
 from hashlib import sha256
 from typing import Final
 
@@ -12,9 +11,9 @@ from lighttime.emulator.tcpcl.addressing import (
     FIRST_EXTERNAL_SERVICE,
     LISTENER_SERVICE,
     map_external_nodes,
-    map_shared_services,
 )
 from lighttime.emulator.tcpcl.messages import RefusalReason
+from lighttime.migrations.shared_mailboxes import SharedMailbox
 from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.plan.model import Endpoint
 from lighttime.protocol.bp.decoder import (
@@ -22,7 +21,6 @@ from lighttime.protocol.bp.decoder import (
     BundleError,
     EndpointId,
     decode_bundle,
-    decode_destination,
 )
 from lighttime.protocol.bp.encoder import (
     FLAG_ADMINISTRATIVE,
@@ -30,7 +28,6 @@ from lighttime.protocol.bp.encoder import (
     encode_external_bundle,
     make_sequence_number,
 )
-from lighttime.protocol.bp.header import Header
 from lighttime.protocol.bp.metadata import Metadata, decode_metadata, encode_metadata
 from lighttime.scenario.run_config import RunConfig
 
@@ -49,41 +46,20 @@ class Gateway:
         self._own_endpoint = Endpoint(node, LISTENER_SERVICE)
         self._indexes = {node.number: index for index, node in enumerate(self._plan.nodes)}
         self._external_nodes = map_external_nodes(run_config)
-        self._shared_services = map_shared_services(run_config)
-        self._listener_count = sum(listener.node == node for listener in run_config.tcpcl_listeners)
-        self._has_other_gateways = self._listener_count < len(run_config.tcpcl_listeners)
+        listeners = [listener for listener in run_config.tcpcl_listeners if listener.node == node]
+        self._has_other_gateways = len(listeners) < len(run_config.tcpcl_listeners)
+        self.shared_mailboxes = {  # by external node
+            number: SharedMailbox(port, service, self.find_mailbox_service)
+            for listener in listeners
+            if listener.has_shared_mailboxes and len(listeners) > 1
+            for service, number in enumerate(listener.peer_numbers, FIRST_EXTERNAL_SERVICE)
+        }
         self.node_id = f"ipn:{self._plan.nodes[node].number}.0"
 
     def find_mailbox_service(self, peer_number: int) -> int | None:
         """Return the service number at which this node keeps an external node's bundles."""
         endpoint = self._external_nodes.get(peer_number)
         return endpoint.service if endpoint and endpoint.node == self._own_endpoint.node else None
-
-    def find_shared_service(self, peer_number: int) -> int | None:
-        """Return the mailbox that a peer had up to version 0.3.0, if it may have shared it."""
-        return self._shared_services.get(peer_number) if self._listener_count > 1 else None
-
-    def find_bundle_service(self, service: int, data: bytes | memoryview) -> int:
-        """Return the mailbox that the bundle `data` from the mailbox `service` belongs in.
-
-        Up to version 0.3.0, the n-th external nodes of all listeners of a node shared a mailbox.
-        """
-        if self._listener_count == 1:
-            return service
-        try:
-            number = decode_destination(memoryview(data)).node_number
-        except BundleError:
-            return service
-        return self.find_mailbox_service(number) or service
-
-    def find_submission_service(
-        self, header: Header, read_payload: Callable[[], memoryview | None]
-    ) -> int:
-        """Like `find_bundle_service`, for the first fragment of a submission."""
-        service = header.destination_service
-        if destination := decode_metadata(header.metadata).destination:
-            return self.find_mailbox_service(destination[0]) or service
-        return self.find_bundle_service(service, read_payload() or b"")
 
     def import_bundle(self, data: memoryview) -> RefusalReason | None:
         """Submit an external node's bundle, or return why not. The caller finishes the request."""

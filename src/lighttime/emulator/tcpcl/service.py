@@ -16,6 +16,7 @@ from lighttime.emulator.tcpcl.gateway import Gateway
 from lighttime.emulator.tcpcl.messages import RefusalReason, SessionInit
 from lighttime.emulator.tcpcl.selection import LOOPBACK_ADDRESS
 from lighttime.emulator.tcpcl.session import TRANSFER_MRU, Session
+from lighttime.migrations.shared_mailboxes import SharedMailbox
 from lighttime.scenario.nodes import parse_node_number
 from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.event_loop import EventLoop
@@ -106,8 +107,7 @@ class TcpclConnection:
         self._has_input_ended = False
         self._owner = MailboxOwner(True)
         self._mailbox_service: int | None = None
-        self._shared_service: int | None = None  # the mailbox that it shared up to version 0.3.0
-        self._foreign_number = 0  # the entries of that mailbox up to this one belong there
+        self._shared_mailbox: SharedMailbox | None = None
         self._sent_number = 0  # the mailbox entry in transfer, or 0
         self._pending_removal: Callable[[], None] | None = None  # waits while the node is down
         self._is_paused = False  # until the next tick, after a temporary refusal
@@ -139,7 +139,7 @@ class TcpclConnection:
         number = parse_node_number(peer.node_id.decode(errors="replace"))
         if number is not None:
             self._mailbox_service = self._service.gateway.find_mailbox_service(number)
-            self._shared_service = self._service.gateway.find_shared_service(number)
+            self._shared_mailbox = self._service.gateway.shared_mailboxes.get(number)
         self.forward_next_bundle()
 
     def store_bundle(self, data: memoryview) -> RefusalReason | None:
@@ -159,7 +159,9 @@ class TcpclConnection:
         elif refusal_reason == RefusalReason.NOT_ACCEPTABLE:
             node_id = self._service.gateway.node_id
             _logger.warning("a TCPCL peer does not accept a bundle; it is kept at %s", node_id)
-            self._pending_removal = partial(self._move_entry, service, number, LISTENER_SERVICE)
+            self._pending_removal = partial(
+                self._port.move_entry, service, number, LISTENER_SERVICE
+            )
         else:
             self._is_paused = True
         self.forward_next_bundle()
@@ -169,9 +171,8 @@ class TcpclConnection:
         service = self._mailbox_service
         if service is None or self._is_closing:
             return
-        if self._shared_service is not None and port.begin_request() is None:
-            self._sort_shared_mailbox(self._shared_service)
-            port.finish_request(lambda: None)
+        if self._shared_mailbox:
+            self._shared_mailbox.sort_bundles()
         if self._sent_number or self._is_paused or port.begin_request() is not None:
             return
         if self._pending_removal is not None:
@@ -182,25 +183,6 @@ class TcpclConnection:
             data = self._read_next_bundle(service)
         # Sending may start another request, which a durability callback must not do.
         port.finish_request(partial(self._loop.call_later, 0, partial(self._send_bundle, data)))
-
-    def _sort_shared_mailbox(self, service: int) -> None:
-        """Move the bundles of an earlier release to their peers. None is handed over for that."""
-        port, gateway = self._port, self._service.gateway
-        port.reassign_submissions(service, gateway.find_submission_service)
-        if port.is_mailbox_claimed("bundles", service):
-            return
-        mailbox = port.get_mailbox("bundles", service)
-        numbers = range(mailbox.get_acknowledged_number() + 1, mailbox.get_last_number() + 1)
-        targets: dict[int, int] = {}  # by number
-        for number in range(max(numbers.start, self._foreign_number + 1), numbers.stop):
-            stream, sequence = mailbox.get_entry(number)[:2]
-            for fragment in port.list_fragments(stream, sequence)[:1]:
-                read_payload = partial(port.read_fragment, fragment, sequence)
-                targets[number] = gateway.find_submission_service(fragment[0], read_payload)
-        if any(target != service for target in targets.values()):
-            for number in numbers:  # only the first entry can leave, so the others are appended
-                self._move_entry(service, number, targets.get(number, service))
-        self._foreign_number = mailbox.get_last_number()
 
     def _read_next_bundle(self, service: int) -> bytes | None:
         """Return the first bundle for the peer. Move those before it to other mailboxes."""
@@ -213,19 +195,16 @@ class TcpclConnection:
             target_service = LISTENER_SERVICE
             if not entry.is_corrupt and entry.size <= TRANSFER_MRU:
                 data = gateway.export_bundle(entry, b"".join(parts))
-                target_service = gateway.find_bundle_service(service, data)
+                shared = self._shared_mailbox
+                target_service = (shared.find_bundle_service(data) if shared else None) or service
                 if target_service == service:
                     self._sent_number = entry.number
                     return data
-            self._move_entry(service, entry.number, target_service)
+            self._port.move_entry(service, entry.number, target_service)
 
     def _send_bundle(self, data: bytes | None) -> None:
         if data is not None and self._session.can_send():
             self._session.send_bundle(data)
-
-    def _move_entry(self, service: int, number: int, target_service: int) -> None:
-        for entry in self._port.get_mailbox("bundles", service).acknowledge(number):
-            self._port.get_mailbox("bundles", target_service).append(entry)
 
     def _handle_tick(self) -> None:
         if not self._is_closing:

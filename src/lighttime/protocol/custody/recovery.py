@@ -9,7 +9,6 @@ from lighttime.protocol.custody.locations import LocationTable
 from lighttime.protocol.custody.record_index import RecordIndex
 from lighttime.protocol.custody.record_ranges import overwrite_range
 from lighttime.protocol.custody.records import Hold, RecordReader, Values
-from lighttime.protocol.custody.version_1_records import migrate_commit
 from lighttime.protocol.ranges import add_range
 
 
@@ -54,8 +53,7 @@ class DurableState:
         self.locations = LocationTable()  # includes those of bundles that have left custody
         self._holds: dict[tuple[int, int, int], list[Hold]] = {}  # by stream, offset and length
         # Of the bundles whose records are not applied.
-        data = b"".join([migrate_commit(commit) for commit in commits])
-        self.index = RecordIndex(data, applies_tentative)
+        self.index = RecordIndex(b"".join(commits), applies_tentative)
         self.confirmed_time = self.index.confirmed_time if commits else -1
         for position in self.index.other_positions.data:
             self.apply_record(self.index.reader, position)

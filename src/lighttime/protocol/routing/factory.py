@@ -9,15 +9,12 @@ from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.cgr import ContactGraphRouter
 from lighttime.protocol.routing.graph import MIN_HOP_COST, TAIL
 from lighttime.protocol.routing.interface import Router, RouterContext
-from lighttime.protocol.routing.old_tables import upgrade_tables
 from lighttime.protocol.routing.search import RouteSearch
 
 
 def create_router(context: RouterContext) -> Router:
     """Return the router that the settings of `context` name."""
-    plan, settings, tables, _, _ = context
-    upgrade_tables(plan, tables)
-    name = settings.routing.algorithm
+    name = context.settings.routing.algorithm
     if name == "balanced":
         return BalancedRouter(context)
     factory = ContactGraphRouter if name in ("cgr", "sabr") else ROUTERS.load_factory(name)

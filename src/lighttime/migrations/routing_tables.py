@@ -13,7 +13,7 @@ _OLD_QUOTA_FIELD_COUNT: Final = 6  # in 0.2.0, which has no start time
 _QUOTA_START: Final = 3
 
 
-def upgrade_tables(plan: Plan, tables: dict[str, IntArray]) -> None:
+def migrate_routing_tables(plan: Plan, tables: dict[str, IntArray]) -> None:
     """Convert `tables` in place. Current tables stay as they are."""
     if "outbound" not in tables:  # from 0.1.0
         tables.update(index_windows(plan, tables["windows"]))

@@ -60,8 +60,12 @@ _decoder: Final = msgspec.msgpack.Decoder(
 )
 
 
-def migrate_commit(commit: bytes) -> bytes:
-    """Return `commit` in the current format. A resumed store has commits of both versions."""
+def migrate_commits(commits: list[bytes]) -> list[bytes]:
+    """Return `commits` in the current format. A store has both versions until its next snapshot."""
+    return list(map(_migrate_commit, commits))
+
+
+def _migrate_commit(commit: bytes) -> bytes:
     if not commit or commit[0] < _MIN_ARRAY_MARKER:
         return commit
     writer = RecordWriter()
