@@ -13,6 +13,8 @@ from lighttime.emulator.payloads import Payloads
 from lighttime.emulator.traffic import Traffic
 from lighttime.ledger.schema import FAILED_STORE
 from lighttime.ledger.writer import LedgerWriter
+from lighttime.migrations.commits import migrate_commits
+from lighttime.migrations.routing_tables import migrate_routing_tables
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import Plan
 from lighttime.protocol.agent import Agent
@@ -59,7 +61,7 @@ class EmulatedNode(ChannelOutput):
     ) -> None:
         if recovery is None:
             recovery = store.recover()
-        state = DurableState(recovery.records, applies_tentative=is_successor)
+        state = DurableState(migrate_commits(recovery.records), applies_tentative=is_successor)
         recovery.records.clear()  # frees the memory; `state` has a copy
         self.index = index
         self.now = state.time
@@ -110,6 +112,8 @@ class EmulatedNode(ChannelOutput):
         self.committer.max_lag = state.max_lag
         incarnation = self._journal.get_counter("incarnation")
         revisions = run_config.list_revisions(index)
+        for known in revisions:
+            migrate_routing_tables(run_config.plan, known.routing_tables)
         revision = [known for known in revisions if known.time <= self._start_time][-1]
         plan, settings = self._revise_plan(revision), run_config.settings
         self.context = Context(

@@ -46,6 +46,7 @@ class TcpclListener(msgspec.Struct, frozen=True):
     node: int
     port: int
     peer_numbers: list[int]
+    has_shared_mailboxes: bool = False  # see `migrations.shared_mailboxes`
 
 
 class PlanRevision(msgspec.Struct, frozen=True, eq=False):

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_128
 
+from lighttime.migrations.run_input import migrate_run_input
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import replace_file
 from lighttime.plan.model import ContactTable, Flow, Node, Plan, Policy, Schedule
@@ -28,7 +29,6 @@ from lighttime.scenario.run_config import (
     TcpclListener,
 )
 
-# Every field that version 1 lacks has a default, so one decoder reads all versions.
 FORMAT_VERSION: Final = 3
 _FIRST_CHECKSUM_VERSION: Final = 3
 _CHECKSUMS_NAME: Final = "checksums.json"
@@ -55,9 +55,6 @@ class _PlanFields(msgspec.Struct):
     has_epoch: bool = False
     schedule: Schedule | None = None
     fragment_count_limits: tuple[int, ...] = ()
-
-    def __post_init__(self) -> None:
-        self.has_epoch |= self.epoch_ms != Plan.epoch_ms  # version 1 lacks the field
 
 
 class _RunConfigFields(msgspec.Struct):
@@ -193,6 +190,8 @@ def _map_run_config(directory: Path) -> RunConfig:
     if version >= _FIRST_CHECKSUM_VERSION or checksums_path.exists():  # `version` may be damaged
         checksums = msgspec.json.decode(checksums_path.read_bytes(), type=dict[str, str])
     verify_file(_MANIFEST_NAME)
+    if version < FORMAT_VERSION:
+        encoded = migrate_run_input(encoded, version)
     manifest = msgspec.json.decode(encoded, type=_Manifest, dec_hook=map_packed_array)
     link_columns: dict[str, Any] = {name: map_array(name) for name in _LINK_COLUMNS}
     plan_fields = msgspec.structs.asdict(manifest.plan) | link_columns
