@@ -27,14 +27,21 @@ def test_interrupted_unpaced_run_of_0_4_0_resumes_and_passes_its_audit(testbed):
     extract_archive(UNPACED_ARCHIVE_PATH, testbed.directory)
     assert "Audit passed" in testbed.run_command("resume", "run")
     bundles = read_summary(testbed.directory / "run")["bundles"]
-    assert (bundles["submitted"], bundles["delivered"]) == (1800, 1800)
+    assert (bundles["offered"], bundles["delivered"]) == (1800, 1800)
+
+
+def read_sources(directory):
+    """`audit` updates summary.json, and keeps the previous one."""
+    return {
+        path: data for path, data in read_tree(directory).items() if not path.match("summary.*")
+    }
 
 
 @pytest.mark.parametrize("archive_name", ["version-1-runs.tar.xz", "version-2-runs.tar.xz"])
-def test_reading_commands_and_a_refused_resume_change_no_file(archive_name, tmp_path, capsys):
+def test_reading_commands_and_a_refused_resume_convert_nothing(archive_name, tmp_path, capsys):
     directory = tmp_path / "runs"
     extract_archive(CLIENT_DATA_DIRECTORY / archive_name, directory)
-    expected = read_tree(directory)
+    expected = read_sources(directory)
     for arguments, expected_status in [
         (("status", directory / "finished"), 0),
         (("audit", directory / "finished"), 0),
@@ -44,7 +51,7 @@ def test_reading_commands_and_a_refused_resume_change_no_file(archive_name, tmp_
     ]:
         status, output = capture_command(capsys, *arguments)
         assert status == expected_status, output
-        assert read_tree(directory) == expected, arguments
+        assert read_sources(directory) == expected, arguments
 
 
 def test_resume_without_a_majority_converts_nothing(testbed):
