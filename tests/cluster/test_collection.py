@@ -252,6 +252,7 @@ def test_export_needs_no_disk_space_for_the_payloads(held_run, tmp_path):
     host_directory = held_run.store.parents[1] / "held"
     host_directory.mkdir()
     (host_directory / "00000.payload").write_bytes(bytes(100_000))  # a failed export of 0.3.0
+    downgrade_run(held_run, held_run.directory / "run.json")
     held_run.run_command("stop")
     assert sum(path.stat().st_size for path in host_directory.iterdir()) < 10_000
     held_run.run_command("extract", "--out", tmp_path / "out")
@@ -268,16 +269,14 @@ def test_interrupted_fetch_is_completed(held_run, tmp_path, is_store_damaged):
     assert read_files(tmp_path / "out") == CONTENTS
 
 
-def downgrade_collected_run(held_run, *manifest_paths):
+def downgrade_run(held_run, *manifest_paths):
     """Leave the files as 0.3.0 does, which recorded no collector."""
     for host in held_run.hosts:
-        host.state.collector_path.unlink()
+        host.state.collector_path.unlink(missing_ok=True)
     for path in (*manifest_paths, *(host.state.assignment_path for host in held_run.hosts)):
         record = json.loads(path.read_text())
         record.pop("collector_id", None)
-        del record["format_version"]
-        for key in ("epoch_format", "epoch_id", "directory"):
-            del record["layout"][key]
+        del record["format_version"], record["layout"]["epoch_format"]
         path.write_text(json.dumps(record))
 
 
@@ -287,7 +286,7 @@ def test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector(
     options = ("--endpoint", "rover", "--out", tmp_path / "out")
     held_run.run_command("stop")
     held_run.run_command("recv", *options)
-    downgrade_collected_run(held_run)
+    downgrade_run(held_run)
     shutil.rmtree(held_run.directory)
     held_run.run_command("resume", "--hosts", held_run.hosts_path)
     capture_command(capsys, "recv", held_run.directory, *options)
@@ -299,7 +298,7 @@ def test_restored_directory_repeats_no_bundle_of_a_run_without_a_collector(held_
     backup = shutil.copytree(held_run.directory, tmp_path / "backup")
     held_run.run_command("stop")
     held_run.run_command("recv", *options)
-    downgrade_collected_run(held_run, backup / "run.json")
+    downgrade_run(held_run, backup / "run.json")
     shutil.rmtree(held_run.directory)
     backup.rename(held_run.directory)
     held_run.run_command("resume")

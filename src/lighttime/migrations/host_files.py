@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from lighttime.migrations.run_records import UNRECORDED_COLLECTOR_ID, UNRECORDED_EPOCH_FORMAT
+from lighttime.migrations.unagreed_epochs import is_unagreed
 from lighttime.plan.file_system import replace_file, sync_path
 from lighttime.store.identity import ReplicaIdentity, read_identity, write_identity
 from lighttime.store.layout import has_files
@@ -37,12 +38,11 @@ def derive_identities(state: "HostState", assignment: "Assignment") -> dict[Path
 def migrate_host_files(state: "HostState", assignment: "Assignment") -> None:
     """Call this once the nodes of `assignment` are dead, before it is replaced."""
     layout = assignment.layout
-    if layout.epoch_format != UNRECORDED_EPOCH_FORMAT:
-        return
-    if layout.has_voters():
+    if layout.has_voters() and is_unagreed(layout):
         for path in state.directory.glob("held/*.payload"):  # copies, which may fill the disk
             path.unlink()
-        _record_collection(state, assignment)
+        if layout.epoch_format == UNRECORDED_EPOCH_FORMAT:
+            _record_collection(state, assignment)
     for directory, identity in derive_identities(state, assignment).items():
         if has_files(directory) and read_identity(directory) is None:
             write_identity(directory, identity)
