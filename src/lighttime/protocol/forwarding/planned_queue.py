@@ -13,7 +13,12 @@ from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQ
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import Allocation, ClassPlan
-from lighttime.protocol.routing.interface import BASIS_CHEAPEST, BASIS_VISITED
+from lighttime.protocol.routing.interface import (
+    BASIS_CHEAPEST,
+    BASIS_QUOTA,
+    BASIS_SPARE,
+    BASIS_VISITED,
+)
 from lighttime.protocol.routing.route import Route, Volume
 from lighttime.protocol.routing.route_finder import MIN_SLACK_HOPS, RouteFinder
 from lighttime.protocol.timers import Scheduler, Timer
@@ -345,12 +350,12 @@ class RouteAssignment(Assignment):
     def _measure_next_fragment(self, sent: BundleRange) -> int:
         """Return the size of a waiting fragment of the submission of `sent`, or 0.
 
-        A submission may double its allocation, so that an overloaded relay can hold all of it.
+        On a contended plan, it exceeds the allocation: an overloaded relay then has all of it.
         """
         holding = sent.holding
         if not holding.is_fragment or sent.is_speculative or holding.priority == EXPEDITED:
             return 0
-        if holding.total_length - holding.offset > self.allocation.sent_size + holding.length:
+        if self.basis not in (BASIS_QUOTA, BASIS_SPARE) and not self.allocation.is_excess:
             return 0
         found = self._queue.find_range(sent.queue_key)
         if found is None or found.first != sent.first or found.holding.stream != holding.stream:
