@@ -24,6 +24,11 @@ def make_mixed_lifetimes(loss=0.0, **options):
     return make_run_config(contacts, flows, payload_mode="virtual", **options)
 
 
+SMALL_STORAGE = 3_050_000
+# "flexible" needs no small store, and "captive" can fill it once, less twice its 2% reserve.
+SMALL_RELAY_COUNT = 300 + int(0.96 * SMALL_STORAGE) // (10_000 + BUNDLE_STORAGE_OVERHEAD)
+
+
 def make_small_relay(count=300, **options):
     """The custody signals for the first pass reach "small" after the second pass."""
     contacts = [
@@ -35,7 +40,7 @@ def make_small_relay(count=300, **options):
         *options.pop("contacts", []),
     ]
     flows = [make_flow(node, "earth", count=count, size=10_000) for node in ("captive", "flexible")]
-    storage = {"small": 3_050_000, **options.pop("storage", {})}
+    storage = {"small": SMALL_STORAGE, **options.pop("storage", {})}
     return make_run_config(contacts, flows, storage=storage, payload_mode="virtual", **options)
 
 
@@ -51,7 +56,7 @@ def test_short_lived_bundles_get_the_early_contact():
 
 
 def test_storage_of_unconfirmed_copies_is_counted():
-    assert run_and_audit(make_small_relay()).delivered >= 585
+    assert run_and_audit(make_small_relay()).delivered >= SMALL_RELAY_COUNT
 
 
 def test_source_that_can_be_full_does_not_overfill_a_relay():
@@ -88,7 +93,7 @@ def test_bundles_of_a_lost_contact_take_a_later_one():
         contacts=both_ways("flexible", "large", 6000, 6600),
         faults=[make_fault("flexible", "large", 0, 1000)],
     )
-    assert run_and_audit(run_config).delivered >= 585
+    assert run_and_audit(run_config).delivered >= SMALL_RELAY_COUNT
 
 
 def test_bundles_for_an_ending_downlink_overtake_older_ones():
@@ -102,7 +107,8 @@ def test_bundles_for_an_ending_downlink_overtake_older_ones():
         make_flow("rover", "near", count=300, size=10_000, lifetime=5000),
     ]
     run_config = make_run_config(contacts, flows, payload_mode="virtual")
-    assert run_and_audit(run_config).delivered >= 770
+    far_count = 40 * 1_000_000 // 8 // 10_000  # what its only contact carries without headers
+    assert run_and_audit(run_config).delivered >= 300 + 0.94 * far_count
 
 
 @pytest.mark.parametrize(

@@ -127,8 +127,7 @@ LOSES_DATA = pytest.mark.xfail(strict=True, reason="journal/bugs/parallel-link-e
 
 
 @pytest.mark.parametrize(
-    ("return_start", "algorithm"),
-    [(1400, "cgr"), (0, "balanced"), pytest.param(0, "cgr", marks=LOSES_DATA)],
+    ("return_start", "algorithm"), [(1400, "cgr"), (0, "balanced"), (0, "cgr")]
 )
 def test_slow_link_does_not_start_every_expedited_block(return_start, algorithm):
     contacts = [

@@ -76,11 +76,7 @@ def test_fast_link_is_used_soon_after_a_long_outage():
     assert replay_audited(contacts, flows, actual=actual).sum_field(schema.DELIVER, stream=1) == 35
 
 
-LOSES_DATA = pytest.mark.xfail(strict=True, reason="journal/bugs/late-link-continues-blocks.md")
-
-
-@pytest.mark.parametrize("min_count", [450, pytest.param(713, marks=LOSES_DATA)])
-def test_link_without_timely_bundles_does_not_prefer_suspended_blocks(min_count):
+def test_link_without_timely_bundles_does_not_prefer_suspended_blocks():
     contacts = [
         ("a", "b", 0, 1500, 1e6, 20, 0, "ka"),
         ("a", "b", 0, 1500, 1e6, 300, 0, "x"),
@@ -90,4 +86,4 @@ def test_link_without_timely_bundles_does_not_prefer_suspended_blocks(min_count)
         make_flow("a", "b", size=100_000, count=113, interval=1.78, lifetime=24),
         make_flow("a", "b", size=10_000, count=600, interval=0.178, lifetime=30),
     ]
-    assert replay_audited(contacts, flows).sum_field(schema.DELIVER) >= min_count
+    assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 713

@@ -4,7 +4,7 @@ import pytest
 
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, DAY, EXPEDITED, SECOND
-from lighttime.protocol.custody.budget import StorageBudget
+from lighttime.protocol.custody.budget import RESERVE_DIVISOR, StorageBudget
 from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_traffic_class
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -12,6 +12,8 @@ from tests.support.scenarios import both_ways, make_flow, make_run_config
 CAPACITY = 1_000_000
 CHARGE = 1000
 SOURCE_SHARE = 100 * CHARGE
+FREE_COUNT = CAPACITY // CHARGE - 1  # bundles beside the one of `make_budget`
+RESERVE_COUNT = CAPACITY // RESERVE_DIVISOR // CHARGE  # the headroom included
 
 
 def make_budget():
@@ -24,13 +26,13 @@ def test_submissions_leave_one_expedited_bundle_and_transit_the_whole_expedited_
     budget = make_budget()
     bulk_class = get_traffic_class(1, BULK, DAY, DAY)
     transit_space = budget.measure_space(bulk_class, False, CHARGE, budget.used)
-    assert budget.count_submittable(False, CHARGE, CHARGE) == 979
+    assert budget.count_submittable(False, CHARGE, CHARGE) == FREE_COUNT - RESERVE_COUNT
     budget.expedited_reserve, budget.expedited_charge = 200 * CHARGE, CHARGE
     assert budget.measure_space(bulk_class, False, CHARGE, CHARGE) == transit_space - 200 * CHARGE
-    assert budget.count_submittable(False, CHARGE, CHARGE) == 979
+    assert budget.count_submittable(False, CHARGE, CHARGE) == FREE_COUNT - RESERVE_COUNT
     budget.expedited_charge = 50 * CHARGE
-    assert budget.count_submittable(False, CHARGE, CHARGE) == 949
-    assert budget.count_submittable(True, CHARGE, CHARGE) == 998
+    assert budget.count_submittable(False, CHARGE, CHARGE) == FREE_COUNT - 50
+    assert budget.count_submittable(True, CHARGE, CHARGE) == FREE_COUNT - 1  # the headroom
 
 
 @pytest.mark.xfail(strict=True, reason="K25: a source also keeps storage for its neighbors")
@@ -41,7 +43,7 @@ def test_source_refuses_only_within_one_bundle_or_two_percent_of_its_store(cause
         budget.full_peers.add(1)
     else:
         budget.expedited_reserve = budget.expedited_charge = 50 * CHARGE
-    assert budget.count_submittable(False, CHARGE, CHARGE) >= 979
+    assert budget.count_submittable(False, CHARGE, CHARGE) >= FREE_COUNT - RESERVE_COUNT
 
 
 def test_one_large_bundle_keeps_at_most_a_quarter_of_the_store():

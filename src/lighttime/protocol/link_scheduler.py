@@ -190,11 +190,31 @@ class LinkScheduler:
                 break
             if self._parallel and self.choice.must_wait(priority):
                 break
+            if self._parallel and self._is_too_distant(priority):
+                continue
             sender = self._open_sender(priority) or self._take_over(priority)
             # Opening a block replaces expired bundles with reports, which are expedited.
             if priority < EXPEDITED and self._has_expedited(priority):
                 return self._open_sender(EXPEDITED)
         return sender
+
+    def _is_too_distant(self, priority: int) -> bool:
+        """Return whether all data at `priority` expires within this link's delay, not another's."""
+        block = self.choice.find_next_block(priority)
+        now, transmitter = self._context.now, self._transmitter
+        arrival = now + transmitter.radio.schedule.delay
+        if block is None or block.expiry >= arrival:
+            return False
+        for queue in self._hop.queues:
+            if queue.priority == priority and queue.max_expiry >= arrival:
+                return False
+        return any(
+            link.type_bit & block.link_mask
+            and link.get_failure_time() <= transmitter.get_failure_time()
+            and link.can_finish(now, 0)
+            and link.radio.schedule.delay < transmitter.radio.schedule.delay
+            for link in self._parallel
+        )
 
     def _take_over(self, priority: int) -> DataSender | None:
         """Return a session at `priority` that a slower parallel link has given up, if any."""
