@@ -186,8 +186,8 @@ def test_route_avoids_a_relay_whose_input_buffers_leave_too_little_storage():
     assert get_next_hop(planner.add_bundles(size=995_000)) == SLOW
 
 
-def test_backlog_takes_half_of_a_small_relay_and_then_another_route():
-    planner = create_planner(storage={"fast": 82_000})
+def test_backlog_fills_a_small_relay_and_then_takes_another_route():
+    planner = create_planner(storage={"fast": 41_500})
     assert count_allocated(planner.add_bundles(9)) == {FAST: 4, SLOW: 5}
 
 

@@ -39,12 +39,11 @@ class BalancedRouter(Router):
         self.policies = PolicyRestrictions(plan, self.search)
         self.quotas = QuotaTable(tables.get("quotas"), node, self.search)
         self.reservations = load_reservations(tables.get("reservations"), node)
-        self.loads = WindowLoads()
+        self.loads = WindowLoads(node, tables.get("transit_load"))
         # For bulk and normal bundles, for expedited ones, and for those without slack.
         self.hop_costs: list[int] = [*tables["hop_costs"].tolist(), MIN_HOP_COST]
         self.outages = OutageTable()
         self._plan = plan
-        self._transit_load = tables.get("transit_load")
         self._inbound_keys: dict[int, dict[int, list[int]]] = {}  # by receiver
         # (size, arrival) of a route, by its node, start time, destination and policy index.
         self.fallbacks: dict[FallbackKey, tuple[int, int]] = {}
@@ -55,14 +54,6 @@ class BalancedRouter(Router):
             self.fallbacks = {old: found for old, found in self.fallbacks.items() if old[1] > now}
             self._prune_count = max(_MIN_PRUNE_COUNT, 2 * len(self.fallbacks))
         self.fallbacks[key] = size, arrival
-
-    def is_shared_relay(self, relay: int) -> bool:
-        """Return whether the forecast has traffic at `relay` that does not come from this node."""
-        if self._transit_load is None:
-            return False
-        start, end = self._transit_load[0].searchsorted([relay, relay + 1])
-        _, _, previous_hops, _, _, _, sources = self._transit_load[:, start:end]
-        return bool(((previous_hops != self.node) & (sources != self.node)).any())
 
     def get_inbound_keys(self, receiver: int) -> dict[int, list[int]]:
         """Return the search's keys of the links into `receiver`, by sender."""

@@ -133,11 +133,6 @@ class ClassPlan:
                 self._remove_late(NEVER)
         elif self.allocations and self.allocations[-1].basis == BASIS_QUOTA:
             self._offer_earliest_route()
-        elif self.allocations and route is None and self._offset < queue.size:
-            for other in list(finder.full_relay_routes.values())[:1]:
-                self._offer_remainder(other, self._offset)
-        if self.allocations and route is None and queue.size:
-            self._bypass_full_hops()
         self.valid_until = min(self.valid_until, finder.valid_until)
         while queue.size and not self.allocations:
             self._quotas, self._may_search = [], False
@@ -442,35 +437,6 @@ class ClassPlan:
         ):
             return
         allocation = Allocation(route, head, head.expiry, queue.size, BASIS_SPARE)
-        allocation.is_excess = True
-        self.allocations.append(allocation)
-
-    def _bypass_full_hops(self) -> None:
-        """If all allocated next hops are full, offer the queue to the other relays' storage."""
-        key, neighbors = self._queue.get_head().holding.traffic_class, self._router.neighbors
-        hops = {allocation.route.next_hop for allocation in self.allocations}
-        if all(key in neighbors[hop].full_classes for hop in hops):
-            for route in self.finder.full_relay_routes.values():
-                if route.next_hop not in hops:
-                    self._offer_remainder(route, 0)
-
-    def _offer_remainder(self, route: Route, offset: int) -> None:
-        """Let the bundles that have no other route exceed this node's share of a relay's storage.
-
-        `_allocate_late` permits that only for the head, which may be waiting for a slower route.
-        The share remains the limit if other nodes' forecast traffic uses a relay of the route.
-        """
-        if route.next_hop in self.full_hops:
-            return
-        if any(self._router.is_shared_relay(hop.receiver) for hop in route.hops[:-1]):
-            return
-        bundle, expiry = self._find_bundle(offset)
-        route.project_bundle(self._now, bundle.encoded_size, {}, None, 0, 0)
-        if route.arrival > min(expiry, NEVER - 1) or not route.can_carry(bundle):
-            return
-        size = self._queue.size - offset
-        allocation = Allocation(route, bundle, expiry, size, BASIS_DEADLINE)
-        allocation.min_expiry = max(route.arrival, bundle.queue_key)
         allocation.is_excess = True
         self.allocations.append(allocation)
 

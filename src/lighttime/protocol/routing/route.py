@@ -5,13 +5,14 @@ from __future__ import annotations
 from typing import Final
 
 from lighttime.plan.constants import MILLISECOND, NEVER, UNLIMITED
+from lighttime.plan.model import IntArray
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.quotas import Quota
 from lighttime.protocol.routing.search import RouteSearch, get_node_key
 from lighttime.protocol.routing.window import GraphWindow
 
-# Other nodes' bundles and the relay's own need the rest of its storage.
+# Of a relay that other nodes' forecast traffic uses, or that holds unconfirmed copies.
 _RELAY_SHARE: Final = 0.5
 _MIN_PRUNE_COUNT: Final = 64
 _MAX_RELEASED_COUNT: Final = 32  # bookings of one window that hold only sent bytes
@@ -69,7 +70,6 @@ class Route:
         self.arrival = NEVER  # of the first bundle
         self.size = 0  # of that bundle
         self.relay_capacity = UNLIMITED  # the bytes for which its relays have storage
-        self.has_full_relay = False  # this node has booked its whole share of one
         self.quota: Quota | None = None  # then `hops` has only the first
         self.onward_limit = NEVER  # with a quota: the departure limit of the earliest whole route
 
@@ -133,10 +133,9 @@ class Route:
                 return has_delay
             time += hop.latency
         self.arrival = time
-        self.has_full_relay = self._project_storage(ready_times)
-        return self.has_full_relay or has_delay
+        return self._project_storage(ready_times, loads) or has_delay
 
-    def _project_storage(self, ready_times: dict[int, int]) -> bool:
+    def _project_storage(self, ready_times: dict[int, int], loads: WindowLoads | None) -> bool:
         """Set `relay_capacity`. Return whether a relay is full, and add when it has space."""
         size, is_full = self.size, False
         self.relay_capacity = UNLIMITED
@@ -144,7 +143,11 @@ class Route:
             inbound, outbound = self.hops[index], self.hops[index + 1]
             share = max(size, int(_RELAY_SHARE * inbound.storage))
             wait = outbound.departure - inbound.departure - inbound.latency
-            if wait <= inbound.compute_flow_time(share):
+            is_limited = wait > inbound.compute_flow_time(share)
+            if is_limited and loads is not None and not loads.is_shared_relay(inbound.receiver):
+                share = max(size, inbound.storage)
+                is_limited = wait > inbound.compute_flow_time(share)
+            if not is_limited:
                 continue
             # The bytes ahead on the relay's outbound window wait in its store too.
             space = share - int(outbound.queue_delay / outbound.flow_time)
@@ -268,10 +271,22 @@ class WindowLoad:
 class WindowLoads:
     """The bookings of one node. `displaced` collects the volumes that exceed their tolerance."""
 
-    def __init__(self) -> None:
+    def __init__(self, node: int = -1, transit_load: IntArray | None = None) -> None:
+        self._node = node
+        self._transit_load = transit_load
+        self._shared_relays: dict[int, bool] = {}
         self.windows: dict[int, WindowLoad] = {}
         self.displaced: list[Volume] = []
         self._prune_count = _MIN_PRUNE_COUNT
+
+    def is_shared_relay(self, relay: int) -> bool:
+        """Return whether the forecast has traffic at `relay` that does not come from this node."""
+        table, node = self._transit_load, self._node
+        if table is not None and relay not in self._shared_relays:
+            start, end = table[0].searchsorted([relay, relay + 1])
+            _, _, previous_hops, _, _, _, sources = table[:, start:end]
+            self._shared_relays[relay] = bool(((previous_hops != node) & (sources != node)).any())
+        return self._shared_relays.get(relay, False)
 
     def book_volume(self, now: int, volume: Volume) -> None:
         if len(self.windows) >= self._prune_count:

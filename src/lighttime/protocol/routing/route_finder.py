@@ -58,8 +58,6 @@ class RouteFinder:
         self.search_count = 0  # from this node
         self.valid_until = NEVER  # when the first outage that it avoids ends
         self.avoided_nodes: list[int] = []  # the receivers of those outages
-        # By next hop: the first route that lacked only relay storage.
-        self.full_relay_routes: dict[int, Route] = {}
         self.has_deadlines = False  # each `expiry` argument is a deadline; set by `ClassPlan`
         # With deadlines: the windows that it avoids because their bundles could expire.
         self.unsafe_windows: list[int] = []
@@ -297,8 +295,6 @@ class RouteFinder:
             has_delay = route.project_bundle(
                 self.now, bundle.encoded_size, ready_times, router.loads, self.priority, rank
             )
-            if route.has_full_relay:
-                self.full_relay_routes.setdefault(route.next_hop, route)
             if has_delay and route.arrival > min(arrival + _TOLERANCE, max(arrival, rank)):
                 self._add_later_windows(route, rank)
             elif route.arrival >= NEVER:
