@@ -98,7 +98,6 @@ class ClassPlan:
         self._airtime = 0
         self._quota_excess: dict[int, int] = {}  # by window: bytes that rounding up has added
         self._may_search = True
-        self._waiting_route: Route | None = None  # through a full neighbor
         self._quotas: list[Quota] = []
 
     def allocate_routes(self, previous: Route | None) -> None:
@@ -365,7 +364,9 @@ class ClassPlan:
         if route.quota is not None:
             self._allocate_quota(route, bundle, expiry)
             return
-        if self._must_wait(route, bundle, expiry):
+        full_classes = self._router.neighbors[route.next_hop].full_classes
+        if bundle.holding.traffic_class in full_classes and route.next_hop not in self.full_hops:
+            self._await_credit(route, bundle, expiry)
             return
         if expiry < route.arrival and self._has_deadlines and not self.full_hops:
             self._remove_late(route.arrival)
@@ -454,33 +455,14 @@ class ClassPlan:
                 time = hop.departure + hop.compute_flow_time(allocation.size)
                 ready_times[hop.window] = max(time, ready_times.get(hop.window, 0))
 
-    def _must_wait(self, route: Route, bundle: BundleRange, expiry: int) -> bool:
-        """Handle a route through a full neighbor, and a detour from one that is not worthwhile."""
-        now, peer, waiting = self._now, route.next_hop, self._waiting_route
-        hold_end = round_up(now, _FULL_NEIGHBOR_PERIOD) + _FULL_NEIGHBOR_PERIOD
-        is_full = bundle.holding.traffic_class in self._router.neighbors[peer].full_classes
-        if is_full and peer not in self.full_hops:
-            # Whichever can send first takes the bundles: this neighbor, or a detour.
-            self.full_hops.append(peer)
-            self.allocations.append(Allocation(route, bundle, expiry, UNLIMITED, self.finder.basis))
-            self._waiting_route = waiting or route
-            self.finder.ready_times[get_node_key(peer)] = hold_end
-            self.finder.basis = BASIS_NEIGHBOR_FULL
-            self.valid_until = hold_end
-            return True
-        if waiting is None or (not is_full and len(route.hops) <= len(waiting.hops)):
-            return False
-        # A longer route would take other routes' storage, so it needs a deadline at risk.
-        fill_count = 1 + (self._queue.size - self._offset) // waiting.hops[0].storage
-        wait = fill_count * (max(waiting.arrival, hold_end) - now)
-        last_expiry = self._queue.get_last_range().get_due_time()
-        if (
-            2 * wait < min(last_expiry, self._router.plan_end) - now
-            and 2 * (max(route.arrival, hold_end) - now) < expiry - now
-        ):
-            self._offset = self._queue.size
-            return True
-        return False
+    def _await_credit(self, route: Route, bundle: BundleRange, expiry: int) -> None:
+        """Offer the queue to a full neighbor. It or a detour takes the bundles, whichever can."""
+        hold_end = round_up(self._now, _FULL_NEIGHBOR_PERIOD) + _FULL_NEIGHBOR_PERIOD
+        self.full_hops.append(route.next_hop)
+        self.allocations.append(Allocation(route, bundle, expiry, UNLIMITED, self.finder.basis))
+        self.finder.ready_times[get_node_key(route.next_hop)] = hold_end
+        self.finder.basis = BASIS_NEIGHBOR_FULL
+        self.valid_until = hold_end
 
     def _finish_plan(self) -> None:
         queue, allocations = self._queue, self.allocations

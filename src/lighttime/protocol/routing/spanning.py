@@ -59,9 +59,14 @@ class SpanningRouter:
         )[0]
 
     def is_blocked(self, route: Route) -> bool:
-        """Return whether a known outage lasts beyond a window of `route`."""
+        """Return whether a known outage lasts beyond a window of `route`, and it is no quota.
+
+        A quota does not show that no other route has passes that are large enough.
+        """
         outages = self._router.outages
-        return not outages.is_empty() and any(
+        if route.quota is not None or outages.is_empty():
+            return False
+        return any(
             outages.get_resume_time(hop.sender, hop.receiver) >= hop.end for hop in route.hops
         )
 
