@@ -85,7 +85,7 @@ HiGHS ends at the exact optimum, and the other within 0.2% of it, which replays 
 | CCSDS Mars, share of the offered bytes | 93.0% | 93.5% | |
 
 **Both targets are missed.** In the two worst plans, 10 and 11 points reach the destination as fragments of products that never complete.
-The program treats a product as divisible, and nodes send the earliest expiry first, so each overloaded pass ends within a product. The remedy belongs in the nodes.
+The program treats a product as divisible, and nodes send the earliest expiry first, so each overloaded pass ends within a product. The remedy [belongs in the nodes](whole-products.md).
 
 Of the 300 plans, 15 gain over 5 points and 5 lose that much. In the worst (76% to 38%), a single source sends 18 MB to a relay whose quota is 2.7 MB.
 The first guess was that a quota books only its first hop; the cause was [a late quota](bugs/late-quota-overfills-relay.md), and its fix gives 86%. Another (98% to 62%) has lost passes,

@@ -17,7 +17,8 @@
 
   Seven of the worse plans were rerun with perturbed intervals and lifetimes, but not traced. In five, a35685f also delivers under 30% of the bundles; over 20 runs each, four are within 10% of it, and one delivers 3.9% against 4.8%.
   The other two had 40 runs each: one flips in both directions, and one loses up to 6% of its bytes.
-- **Open:** As in a35685f, open sessions get no check of timeliness, and a link without a timely bundle takes a late one that another link could deliver.
+- **Second fix:** A link takes nothing of a priority if all of that expires within its delay, and a nearer link is open. All 713 arrive. The random plans were not replayed.
+- **Open:** Beside longer-lived bundles, open sessions get no check of timeliness, and a link without a timely bundle takes a late one that another link could deliver.
 - **Later comparison,** by an independent tester of e1a436a (`links16-late-link-key-lowers-delivery`): against 79e59a3, this fix delivers fewer bytes in 63 and more
   in 20 of 907 plans with a late link, and fewer in 53 and more in 91 of 1,074 others. On balance it is no worse than a35685f.
-- **Test:** `test_link_without_timely_bundles_does_not_prefer_suspended_blocks` in `tests/protocol/test_saturated_links.py`, with one expected failure.
+- **Test:** `test_link_without_timely_bundles_does_not_prefer_suspended_blocks` in `tests/protocol/test_saturated_links.py`.

@@ -10,3 +10,4 @@
   Eight lose a gain of ef0a76b (at most 14% of the bytes), three lose one bundle, and four gain one or two.
   Clients' bundles are in no forecast, so a source can still fill a relay ahead of another node's client.
 - **Test:** `tests/protocol/test_shared_relay.py`.
+- **Later:** The offers beyond a share are [deleted](../whole-products.md#ablation). A node books all of a relay that no other node's forecast traffic uses.

@@ -22,3 +22,4 @@
   | | 2,000 with loss, outages and late return passes | 35 | 37, by up to 33 |
 
 - **Test:** `test_second_relay_is_filled_if_the_first_is_full`. Its last failing case passes with [one planning rule](../one-planner.md), which gives such plans quotas. The random plans were not replayed.
+- **Later:** The offers beyond a share are [deleted](../whole-products.md#ablation). A node books all of a relay that no other node's forecast traffic uses.

@@ -13,3 +13,4 @@
   passes were then lost without notice. In one, normal data that could not complete took the storage
   of bulk data. In one, a repair missed the last pass.
 - **Test:** The last two tests of `tests/protocol/test_spanning_routes.py`.
+- **Later:** The offers beyond a share are [deleted](../whole-products.md#ablation). A node books all of a relay that no other node's forecast traffic uses.

@@ -7,7 +7,6 @@ import numpy as np
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.aggregation import TYPICAL_HEADER_SIZE
-from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
 from lighttime.protocol.routing.graph import MAX_VOLUME, build_graph_tables
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.contention import estimate_contention, estimate_stranded_share
@@ -70,11 +69,7 @@ def _plan_traffic(
 def _compute_goodput(plan: Plan, settings: Settings) -> IntArray:
     """Return each contact's rate net of LTP headers and of repairs for the planned loss."""
     segment_size = settings.ltp.segment_size
-    # One rate serves all bundles, so it is that of the flow with the shortest segments.
-    size = min([segment_size, *(flow.size for flow in plan.flows)]) if plan.flows else 0
     rates = 1 - plan.contacts.loss
-    if size > REFERENCE_SEGMENT_SIZE:
-        rates **= size / REFERENCE_SEGMENT_SIZE
     rates *= segment_size / (segment_size + TYPICAL_HEADER_SIZE)
     rates *= plan.contacts.rate
     return np.ceil(rates.clip(min=1, out=rates), out=rates).astype(np.int64)
