@@ -39,6 +39,18 @@ def test_pass_of_one_megabyte_delivers_the_products_that_fit(sizes, lifetime_ste
     assert sum_delivered_bytes(run) == max(total for total in totals if total < PASS_SIZE)
 
 
+@pytest.mark.parametrize("planner", ["auto", "none"])
+def test_product_with_a_deadline_is_not_held_for_an_equal_one_without(planner):
+    flows = [
+        make_flow("rover", "earth", size=600_000, lifetime=1000, deadline=190),
+        make_flow("rover", "earth", size=600_000, lifetime=1010),
+    ]
+    settings = ["max_bundle_size=50000", f"routing.planner={planner}"]
+    contacts = both_ways("rover", "earth", 100, 200, 80_000)
+    run = replay_audited(contacts, flows, end=5000, settings=settings)
+    assert [record.stream for record in run.select_records(schema.DELIVER)] == [0]
+
+
 def test_link_at_twice_its_capacity_completes_products_instead_of_their_first_fragments():
     flow = make_flow("rover", "earth", count=60, size=500_000, interval=25, lifetime=300)
     contacts = both_ways("rover", "earth", 0, 1800, 80_000)

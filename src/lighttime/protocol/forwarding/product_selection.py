@@ -71,7 +71,8 @@ def _select_excess(
 
     As in the Moore-Hodgson algorithm, products are added by expiry. If one does not fit, either it
     is removed, or earlier ones are: first those with the largest share of their bytes at this
-    node, whose removal wastes the least elsewhere, and then those with the least slack.
+    node, whose removal wastes the least elsewhere, and then those with the least slack. The share
+    of a product that can still meet a deadline counts half.
     """
     volumes = [capacity.measure_volume(item.expiry, item.length) for item in products]
     # By index: the load after that product from which not all later ones fit.
@@ -85,6 +86,8 @@ def _select_excess(
             load = max(load, min(volumes[index], load + product.size))
             continue
         negated_share = -product.length / product.total_length
+        if product.ranges and product.ranges[0].lead_time:
+            negated_share /= 2
         removed: list[tuple[float, int]] = []
         new_load, loss = load + product.size, 0
         while new_load > volumes[index] and heap and heap[0][0] <= negated_share:
