@@ -4,10 +4,12 @@ from itertools import combinations
 
 import pytest
 
+from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
+from tests.emulator.test_state_pickle import run_with_restores
 from tests.protocol.test_stalls import replay_audited
-from tests.support.scenarios import both_ways, make_flow
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 PASS_SIZE = 1_000_000
 
@@ -81,3 +83,11 @@ def test_last_lossy_track_repeats_what_it_cannot_repair(duration):
     run = replay_audited(contacts, [flow])
     assert run.sum_field(schema.DELIVER) == 3
     assert run.select_records(schema.DELIVER)[-1].time <= (duration + 601) * SECOND
+
+
+def test_node_that_holds_products_continues_from_its_pickle():
+    flow = make_flow("rover", "earth", count=12, size=500_000, interval=10, lifetime=200)
+    contacts = both_ways("rover", "earth", 0, 400, 80_000)
+    run_config = make_run_config(contacts, [flow], settings=["max_bundle_size=50000"])
+    times = range(20 * SECOND, 300 * SECOND, 40 * SECOND)
+    assert run_with_restores(run_config, times) == run_in_process(run_config)

@@ -121,6 +121,7 @@ class NeighborState:
         # Contacts to the neighbor are presumed unusable before this time: it stopped answering,
         # or an outage was announced.
         self.unavailable_until = 0
+        self.block_end = 0  # when the latest block can have left, on a single link
         # Storage classes that are full at the neighbor. The agent holds bundles that are routed to
         # it regardless, until it advertises credit.
         self.full_classes: set[int] = set()

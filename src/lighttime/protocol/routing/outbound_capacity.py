@@ -92,7 +92,9 @@ class OutboundCapacity:
         """
         router, volume = self._router, 0.0
         for windows in self._links:
-            start = max(self._now, router.outages.get_resume_time(router.node, windows[0].receiver))
+            peer = windows[0].receiver
+            start = max(self._now, router.neighbors[peer].block_end)
+            start = max(start, router.outages.get_resume_time(router.node, peer))
             repair_limit = NEVER  # for a first transmission on this link
             for window in windows:
                 margin = _ONWARD_MARGIN_LATENCIES * window.onward_latency if product_size else 0
