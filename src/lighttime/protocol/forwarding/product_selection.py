@@ -143,17 +143,19 @@ class ProductSelection:
         self.time = self._min_time if ranges else NEVER
         return ranges
 
+    def _stays_held(self, product: _Product) -> bool:
+        """Return whether `product` is held and cannot complete. It could preempt open blocks."""
+        is_held = any(item.owner is self.held for item in product.ranges)
+        return is_held and product.size > self._capacity.measure_volume(product.expiry)
+
     def _list_excess_ranges(self, products: list[_Product]) -> list[BundleRange]:
-        capacity = self._capacity
         load = sum([product.size for product in products if product.priority == EXPEDITED])
         ranges: list[BundleRange] = []
         for priority in (NORMAL, BULK):
             candidates = [product for product in products if product.priority == priority]
-            excess, load = _select_excess(candidates, capacity, load)
+            excess, load = _select_excess(candidates, self._capacity, load)
             if len(excess) == len(candidates):  # the margins must not idle a link
-                excess = [
-                    item for item in excess if item.size > capacity.measure_volume(item.expiry)
-                ]
+                excess = [item for item in excess if self._stays_held(item)]
             for product in excess:
                 for other in product.ranges:
                     ranges += other.holding.select_ranges(product.sequence, product.sequence + 1)
