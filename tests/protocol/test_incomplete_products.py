@@ -85,6 +85,14 @@ def test_last_lossy_track_repeats_what_it_cannot_repair(duration):
     assert run.select_records(schema.DELIVER)[-1].time <= (duration + 601) * SECOND
 
 
+def test_track_that_ends_before_any_report_can_leave_repeats_its_blocks():
+    contacts = both_ways("orbiter", "station", 0, 500, 1e6, 600, 0.01)
+    contacts += both_ways("station", "earth", 0, 60_000)
+    contacts.append(("earth", "orbiter", 50_000, 60_000, 1e6, 600))
+    flow = make_flow("orbiter", "earth", count=3, size=2_000_000, interval=1)
+    assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) == 3
+
+
 def test_node_that_holds_products_continues_from_its_pickle():
     flow = make_flow("rover", "earth", count=12, size=500_000, interval=10, lifetime=200)
     contacts = both_ways("rover", "earth", 0, 400, 80_000)

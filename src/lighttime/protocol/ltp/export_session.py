@@ -86,17 +86,15 @@ class Checkpoint(Request):
 class EarlyRepair(DataSender):
     """Repeats the red part of an open session, until its timer fires.
 
-    The first `urgent_count` of `transmissions` have the session's rank, and the others take
-    idle airtime.
+    If `is_urgent`, the first of `transmissions` has the session's rank. Others take idle airtime.
     """
 
     def __init__(
-        self, export: ExportSession, transmissions: list[DataTransmission], urgent_count: int
+        self, export: ExportSession, transmissions: list[DataTransmission], is_urgent: bool
     ) -> None:
         super().__init__(BULK, REPETITION_KEY, export.link_mask)
-        if urgent_count:
+        if is_urgent:
             self.priority, self.key = transmissions[0].priority, export.key
-        self._urgent_count = urgent_count
         self._export = export
         self.pending = transmissions
         self.expiry = 0  # any idle link takes it, whatever its loss rate
@@ -111,9 +109,8 @@ class EarlyRepair(DataSender):
         self._export.record_arrival(arrival)
         if self.pending[0].sent_count == self.pending[0].count:
             self.pending.pop(0)
-            self._urgent_count -= 1
-            if self._urgent_count <= 0:  # the block with the fewest repetitions is next
-                self.priority, self.key = BULK, max(self.key, REPETITION_KEY) + 1
+            # The block with the fewest repetitions is next.
+            self.priority, self.key = BULK, max(self.key, REPETITION_KEY) + 1
         if self.pending:
             self._export.hop.queue.add_sender(self, True)
         else:
@@ -327,7 +324,11 @@ class ExportSession(DataSender):
             self.hop.queue.add_sender(self, True)
             return
         self._is_scheduled = False
-        if is_finished and self.is_unconfirmable and self._queue_repetitions(departure):
+        if (
+            is_finished
+            and self._needs_repetitions(departure, arrival)
+            and self._queue_repetitions(departure)
+        ):
             self._emit_event(ExportCompleted(self.hop.peer, self._owner, self.get_arrival()))
             self._owner, self.is_unconfirmable = None, False
         elif is_finished or covers_prefix(self.claimed, self._red_length):
@@ -434,7 +435,7 @@ class ExportSession(DataSender):
             return
         pass_end = outbound.find_window(departure - 1)[1]
         end = min(pass_end, departure + self.expiry - arrival)
-        is_pass_ending = pass_end < 2 * arrival - departure
+        is_pass_ending = self._is_pass_ending(departure, arrival)
         # With parallel links, `repair_time` is that of the slowest one.
         if end <= departure or (
             outbound.has_parallel_links and not (self.has_deadline or is_pass_ending)
@@ -442,13 +443,25 @@ class ExportSession(DataSender):
             return
         transmissions = self._list_repetitions(departure)
         if transmissions:
-            urgent_count = 0
-            if is_pass_ending and not self.has_deadline:
-                loss = outbound.find_max_loss(departure - 1)
-                urgent_count = count_copies(self.unit_size, hop.parameters.segment_size, loss) - 1
-            self._early_repair = repair = EarlyRepair(self, transmissions, urgent_count)
-            hop.queue.add_sender(repair, urgent_count > 0)
+            loss = outbound.find_max_loss(departure - 1)
+            copy_count = count_copies(self.unit_size, hop.parameters.segment_size, loss)
+            is_urgent = copy_count > 1 and is_pass_ending and not self.has_deadline
+            self._early_repair = repair = EarlyRepair(self, transmissions, is_urgent)
+            hop.queue.add_sender(repair, is_urgent)
             hop.context.set_timer(repair, end)
+
+    def _is_pass_ending(self, departure: int, arrival: int) -> bool:
+        """Return whether the pass ends within a round trip from `departure`."""
+        return self.hop.round_trip.outbound.find_window(departure - 1)[1] < 2 * arrival - departure
+
+    def _needs_repetitions(self, departure: int, arrival: int) -> bool:
+        """Return whether a block that gets no report is repeated. A resend needs another pass."""
+        return self.is_unconfirmable or (
+            self._owner is not None
+            and self._red_length > 0
+            and self._may_repeat()
+            and self._is_pass_ending(departure, arrival)
+        )
 
     def _list_repetitions(self, departure: int) -> list[DataTransmission]:
         """Return copies of the red part, if a link that carried it has losses."""
