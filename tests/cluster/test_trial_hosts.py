@@ -9,10 +9,13 @@ import pytest
 
 from lighttime.cluster.manifest import read_manifest
 from lighttime.cluster.remote import remote_host, trial_server, trials
+from lighttime.plan import stall_detector
+from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.replay.digests import compute_digest
 from lighttime.replay.runner import Observer, open_runner
 from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.service import replay_changes
 from lighttime.replay.worker import Trial
 from lighttime.scenario.run_config import PlanRevision
 from lighttime.tuner.confirmation import run_confirmation
@@ -78,6 +81,33 @@ def test_signaled_or_cancelled_trial_is_reported_as_repeatable(tmp_path, signal_
     server = trial_server.TrialServer(tmp_path, __name__)
     is_cancelled = signal_number == signal.SIGSTOP
     assert not server.run_trial(tmp_path, bytes([signal_number]), lambda: is_cancelled)
+
+
+def test_paused_trial_is_ended_and_reported_as_repeatable(tmp_path, monkeypatch):
+    monkeypatch.setattr(stall_detector, "STALL_TIMEOUT", 1)
+    server = trial_server.TrialServer(tmp_path, __name__)
+    assert not server.run_trial(tmp_path, bytes([signal.SIGSTOP]), lambda: False)
+
+
+def test_trials_start_without_a_silent_host_which_joins_later(testbed, observer, monkeypatch):
+    monkeypatch.setattr(trials, "PROBE_INTERVAL_S", 0.05)
+    model = SampleModel(make_relay_scenario(0.01))
+    early = testbed.start_daemon("early")
+    late = SimpleNamespace(directory=testbed.directory / "late", port=testbed.reserve_port())
+    with pytest.raises(InputError, match="host late: no daemon answers"):
+        replay_changes(
+            model.scenario, [()], [0], hosts=remote.bind_hosts(testbed.write_hosts_file([late]))
+        )
+    hosts = remote.bind_hosts(testbed.write_hosts_file([early, late]))
+    expected_outcomes = create_runner(model.scenario).run_trials("", TRIALS)
+    with open_runner(model, None, observer, 1, hosts) as runner:
+        assert runner.run_trials("", TRIALS[:1]) == expected_outcomes[:1]
+        assert runner.worker_count == 1
+        testbed.start_daemon("late", late.port)
+        wait_until(lambda: runner.worker_count == 2, "the late host has joined")
+        assert runner.run_trials("", TRIALS) == expected_outcomes
+    (message,) = observer.messages
+    assert message.startswith("warning: host late: no daemon answers")
 
 
 def test_silent_host_times_out_and_is_usable_once_it_answers(testbed, monkeypatch):

@@ -26,6 +26,8 @@ class WorkerPool:
     core_count: int = 1
     memory_bytes: int = UNLIMITED
     host: Host | None = None
+    # Only local workers have this. They also end their stalled trials.
+    kill_trial: Callable[[Future[TrialResult]], None] | None = None
     running_loads: list[float] = field(default_factory=list)  # `Trial.load` of each running trial
 
     def has_free_core(self) -> bool:

@@ -2,21 +2,22 @@
 
 import contextlib
 import math
-import multiprocessing
 import os
-import signal
 import threading
 import time
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import (
     FIRST_COMPLETED,
+    BrokenExecutor,
+    CancelledError,
     Executor,
     Future,
-    ProcessPoolExecutor,
     ThreadPoolExecutor,
     wait,
 )
-from multiprocessing import forkserver, resource_tracker
+from dataclasses import dataclass
+from itertools import count
 from numbers import Integral
 from pathlib import Path
 from typing import Final, TypeVar
@@ -26,6 +27,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.memory import get_available_bytes
 from lighttime.plan.units import describe_size
 from lighttime.replay import worker
+from lighttime.replay.local_workers import LocalWorkers
 from lighttime.replay.log import TrialLog
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.pools import PoolAllocator, Reservation, WorkerPool
@@ -40,10 +42,13 @@ WORKER_MEMORY_PER_CONTACT: Final = 1000
 ABORT_TIMEOUT: Final = 2  # seconds after a deadline for which a batch awaits its aborted trials
 TIMING_SECONDS: Final = 10
 POLL_INTERVAL: Final = 0.2  # seconds between checks for a returned host, a deadline or a stop
+MAX_WORKER_FAILURE_COUNT: Final = 8  # per trial; more suggest that the trial itself is the cause
+# A trial on a host or an executor is duplicated once it has taken this multiple of the longest
+# finished one, and each further copy waits that much longer again.
+DUPLICATION_FACTOR: Final = 4
+MIN_DUPLICATION_SECONDS: Final = 10
+FIRST_DUPLICATION_SECONDS: Final = 60  # while no trial has finished
 _R = TypeVar("_R")
-
-# Opens the pools of other machines, for a model and at most a number of trials per machine.
-Hosts = Callable[[SampleModel, int | None], contextlib.AbstractContextManager[list[WorkerPool]]]
 
 
 class Observer:
@@ -54,6 +59,12 @@ class Observer:
 
     def show_message(self, text: str) -> None:
         pass
+
+
+# Opens the pools of other machines, for a model and at most a number of trials per machine.
+Hosts = Callable[
+    [SampleModel, int | None, Observer], contextlib.AbstractContextManager[list[WorkerPool]]
+]
 
 
 class OutOfTimeError(Exception):
@@ -72,6 +83,13 @@ class InlineExecutor(Executor):
         return future
 
 
+def _run_call(
+    _index: int, model: SampleModel, trial: Trial, driver: TrialDriver | None, limits: ReplayLimits
+) -> TrialResult:
+    """Dask merges calls with equal arguments, so `_index` distinguishes a trial's copies."""
+    return worker.run_trial(model, trial, driver, limits)
+
+
 def create_pool(
     model: SampleModel,
     executor: Executor,
@@ -79,10 +97,21 @@ def create_pool(
     memory_bytes: int = UNLIMITED,
     driver: TrialDriver | None = None,
 ) -> WorkerPool:
+    call_indexes = count()
+
     def submit_trial(trial: Trial, limits: ReplayLimits) -> Future[TrialResult]:
-        return executor.submit(worker.run_trial, model, trial, driver, limits)
+        return executor.submit(_run_call, next(call_indexes), model, trial, driver, limits)
 
     return WorkerPool(submit_trial, core_count, memory_bytes)
+
+
+@dataclass
+class _RunningTrial:
+    key: str
+    trial: Trial
+    reservation: Reservation
+    start_time: float
+    is_killed: bool = False
 
 
 class TrialRunner:
@@ -106,8 +135,11 @@ class TrialRunner:
         self._log = log
         self._allocator = allocator
         self._is_inline = is_inline
-        self._running: dict[Future[TrialResult], tuple[str, Trial, Reservation]] = {}
+        self._running: dict[Future[TrialResult], _RunningTrial] = {}
         self._pending: dict[str, Trial] = {}  # by key, in the order of submission
+        self._requested_keys: set[str] = set()  # of the last call of `_set_pending`
+        self._worker_failures: Counter[str] = Counter()
+        self._max_seconds = 0.0  # the longest finished trial, from its submission
         self._failed_keys: set[str] = set()
         self._reused_keys: set[str] = set()
         self._min_seconds = 0.0  # the shortest whole replay on node processes
@@ -116,6 +148,8 @@ class TrialRunner:
         self.last_error = ""  # of the failed trials that a batch needed
         # Trials that a later batch will probably need. They occupy only idle workers.
         self.idle_trials: list[Trial] = []
+        # Whether a waiting trial displaces those that only earlier batches had requested.
+        self.kills_obsolete_trials = False
 
     @property
     def error_count(self) -> int:
@@ -185,6 +219,11 @@ class TrialRunner:
         with contextlib.suppress(OutOfTimeError):
             future.result()
 
+    def start_trials(self, trials: Sequence[Trial]) -> None:
+        """Submit those of `trials` for which a worker is free, ahead of their `run_trials`."""
+        self._set_pending(trials, UNLIMITED)
+        self._submit_trials(UNLIMITED)
+
     def cancel_trials(self) -> None:
         for future in self._running:
             future.cancel()
@@ -200,8 +239,7 @@ class TrialRunner:
 
         The outcome of a trial that failed or exceeded `max_burst_count` is None.
         """
-        for future in [item for item in self._running if item.done()]:
-            self._collect_result(future)
+        self._collect_results()
         batch = {self._log.compute_key(trial): trial for trial in trials}
         reused_keys = self._log.loaded_keys.intersection(batch)
         self._reused_keys.update(key for key in reused_keys if self._is_final(key, max_burst_count))
@@ -211,9 +249,11 @@ class TrialRunner:
             self._report_errors(batch)
             self.observer.show_progress(label, len(batch) - len(open_keys), len(batch))
             while not (ended_keys := self._advance_trials(max_burst_count)):
-                pass
+                self._duplicate_slow_trials(open_keys)
+                self._kill_obsolete_trials()
             for key in ended_keys & open_keys:
-                if not self._is_final(key, max_burst_count):  # it had an earlier batch's limits
+                # It had an earlier batch's limits, or was killed as obsolete.
+                if not (self._is_final(key, max_burst_count) or key in self._get_running_keys()):
                     self._pending = {key: batch[key]} | self._pending
         self._report_errors(batch)
         results = map(self.get_result, trials)
@@ -240,21 +280,56 @@ class TrialRunner:
         result = self._log.results.get(key, TrialResult())
         return bool(result.outcome or result.error or result.burst_count > max_burst_count)
 
+    def _get_running_keys(self) -> set[str]:
+        return {item.key for item in self._running.values() if not item.is_killed}
+
     def _set_pending(self, trials: Sequence[Trial], max_burst_count: int) -> None:
-        running_keys = {key for key, *_ in self._running.values()}
+        running_keys = self._get_running_keys()
+        requested = {self._log.compute_key(trial): trial for trial in trials}
+        self._requested_keys = set(requested)
         self._pending = {
             key: trial
-            for key, trial in zip(map(self._log.compute_key, trials), trials, strict=True)
+            for key, trial in requested.items()
             if key not in running_keys and not self._is_final(key, max_burst_count)
         }
+
+    def _duplicate_slow_trials(self, open_keys: set[str]) -> None:
+        """Make a slow trial of `open_keys` pending again, once no other one waits for a worker."""
+        if open_keys & self._pending.keys() or not self._allocator.has_free_core():
+            return
+        copies: dict[str, list[_RunningTrial]] = defaultdict(list)
+        for item in self._running.values():
+            if item.key in open_keys and not item.is_killed:
+                copies[item.key].append(item)
+        timeout = max(MIN_DUPLICATION_SECONDS, DUPLICATION_FACTOR * self._max_seconds)
+        timeout = timeout if self._max_seconds else FIRST_DUPLICATION_SECONDS
+        for key, (*older, last) in copies.items():
+            seconds = time.monotonic() - last.start_time
+            is_local = last.reservation.pool.kill_trial is not None
+            if not is_local and seconds > timeout * DUPLICATION_FACTOR ** len(older):
+                self._pending = {key: last.trial} | self._pending
+
+    def _kill_obsolete_trials(self) -> None:
+        """Free a worker for each pending trial, starting with the least advanced trials."""
+        obsolete = [
+            (future, item)
+            for future, item in reversed(self._running.items())
+            if self.kills_obsolete_trials and item.key not in self._requested_keys
+        ]
+        for future, item in obsolete[: len(self._pending)]:
+            if kill_trial := item.reservation.pool.kill_trial:
+                item.is_killed = True
+                kill_trial(future)
 
     def _advance_trials(self, max_burst_count: int) -> set[str]:
         """Fill the free workers, and return the keys of the trials that end in `POLL_INTERVAL`."""
         self._submit_trials(max_burst_count)
-        done, running = wait(self._running, POLL_INTERVAL, FIRST_COMPLETED)
-        if not done and (not running or time.monotonic() > self.deadline + ABORT_TIMEOUT):
+        is_idle = not self._running
+        wait(self._running, POLL_INTERVAL, FIRST_COMPLETED)
+        keys = self._collect_results()
+        if not keys and (is_idle or time.monotonic() > self.deadline + ABORT_TIMEOUT):
             raise OutOfTimeError
-        return {self._collect_result(future) for future in done}
+        return keys
 
     def _submit_trials(self, max_burst_count: int) -> None:
         """Submit the pending trials that fit, in order. Workers get durations, never times."""
@@ -268,23 +343,47 @@ class TrialRunner:
             if reservation := self._allocator.reserve_worker(trial.load):
                 limits = ReplayLimits(seconds, reservation.memory_bytes, max_burst_count)
                 future = reservation.pool.submit_trial(self._pending.pop(key), limits)
-                self._running[future] = key, trial, reservation
+                self._running[future] = _RunningTrial(key, trial, reservation, time.monotonic())
             else:
                 max_load = trial.load
 
-    def _collect_result(self, future: Future[TrialResult]) -> str:
-        """Log the result of `future`, or make its trial pending again. Return the trial's key."""
-        key, trial, reservation = self._running.pop(future)
-        self._allocator.release_worker(reservation)
-        if (host := reservation.pool.host) and isinstance(error := future.exception(), OSError):
+    def _collect_results(self) -> set[str]:
+        """Return the keys of the ended trials. `wait` can miss a future that Dask cancelled."""
+        ended = {future: item for future, item in self._running.items() if future.done()}
+        for future, item in ended.items():
+            del self._running[future]
+            self._allocator.release_worker(item.reservation)
+            if not (item.is_killed or self._is_final(item.key, UNLIMITED)):
+                self._collect_result(future, item)
+        return {item.key for item in ended.values()}
+
+    def _record_worker_failure(self, item: _RunningTrial, error: BaseException) -> None:
+        if (host := item.reservation.pool.host) and isinstance(error, OSError):
             if not host.is_lost:
                 host.mark_lost()
                 self.observer.show_message(
                     f"warning: host {host.name} is lost: {error}; its running trials are "
                     "repeated, and it gets new ones when it answers again"
                 )
+            return
+        self._worker_failures[item.key] += 1
+        failure_count = self._worker_failures[item.key]
+        reason = "it has died" if isinstance(error, EOFError | ConnectionError) else repr(error)
+        if failure_count >= MAX_WORKER_FAILURE_COUNT:
+            message = f"a trial lost its worker {failure_count} times: {reason}"
+            raise BrokenExecutor(message) from error
+        if failure_count > 1 and item.reservation.pool.kill_trial:  # probably for lack of memory
+            self._allocator.increase_required_memory(item.reservation)
+        self.observer.show_message(f"warning: repeating the trial of a lost worker: {reason}")
+
+    def _collect_result(self, future: Future[TrialResult], item: _RunningTrial) -> None:
+        """Log the result of `future`, or make its trial pending again."""
+        key, trial, reservation = item.key, item.trial, item.reservation
+        if error := CancelledError() if future.cancelled() else future.exception():
+            self._record_worker_failure(item, error)
             self._pending = {key: trial} | self._pending
         elif not future.result().is_out_of_memory:
+            self._max_seconds = max(self._max_seconds, time.monotonic() - item.start_time)
             self._log_result(key, future.result())
         elif self._allocator.increase_required_memory(reservation):
             self._pending = {key: trial} | self._pending
@@ -292,7 +391,6 @@ class TrialRunner:
             size = describe_size(reservation.pool.memory_bytes)
             message = f"MemoryError: it needs more than {size}; use --duration"
             self._log_result(key, TrialResult(error=message))
-        return key
 
     def _log_result(self, key: str, result: TrialResult) -> None:
         self._log.append_result(key, result)
@@ -309,30 +407,6 @@ class TrialRunner:
                 self.observer.show_message(
                     f"warning: a trial failed with {self.last_error}{location}"
                 )
-
-
-def _start_fork_server() -> None:
-    """Start the server with SIGINT blocked, because it ignores that only after its imports."""
-    forkserver.set_forkserver_preload([worker.__name__])
-    resource_tracker.ensure_running()  # its start unblocks SIGINT
-    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
-    try:
-        forkserver.ensure_running()
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
-
-
-@contextlib.contextmanager
-def _open_process_pool(worker_count: int) -> Iterator[Executor]:
-    _start_fork_server()
-    other_children = set(multiprocessing.active_children())
-    context = multiprocessing.get_context("forkserver")
-    with ProcessPoolExecutor(worker_count, context, worker.initialize_worker) as executor:
-        try:
-            yield executor
-        finally:
-            for process in set(multiprocessing.active_children()) - other_children:
-                process.terminate()
 
 
 def check_worker_options(
@@ -368,10 +442,14 @@ def open_runner(
         job_count or len(os.sched_getaffinity(0)), max(1, memory_bytes // min_trial_bytes)
     )
     with contextlib.ExitStack() as resources:
-        local_executor = executor or resources.enter_context(_open_process_pool(core_count))
-        pools = [create_pool(model, local_executor, core_count, memory_bytes)]
+        if executor:
+            pools = [create_pool(model, executor, core_count)]
+        else:
+            workers = resources.enter_context(contextlib.closing(LocalWorkers(model, core_count)))
+            submit_trial, kill_trial = workers.submit_trial, workers.kill_trial
+            pools = [WorkerPool(submit_trial, core_count, memory_bytes, kill_trial=kill_trial)]
         if hosts:
-            pools += resources.enter_context(hosts(model, job_count))
+            pools += resources.enter_context(hosts(model, job_count, observer))
         runner = TrialRunner(
             model,
             TrialLog(directory, model),
@@ -379,8 +457,5 @@ def open_runner(
             observer,
             is_inline=isinstance(executor, InlineExecutor),
         )
-        # A terminated `ProcessPoolExecutor` fails its pending futures, and raises
-        # `InvalidStateError` for a cancelled one.
-        if executor:
-            resources.callback(runner.cancel_trials)
+        resources.callback(runner.cancel_trials)
         yield runner

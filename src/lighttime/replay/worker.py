@@ -2,10 +2,7 @@
 
 import gc
 import math
-import multiprocessing
 import os
-import signal
-import threading
 import traceback
 from dataclasses import replace
 from functools import partial, reduce
@@ -13,6 +10,7 @@ from typing import Final, Protocol
 
 import msgspec
 
+from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.simulation import ReplayLimits, TrialResult, measure_replay
@@ -21,6 +19,7 @@ from lighttime.scenario.changes import Change, change_scenario, change_settings
 from lighttime.scenario.run_config import RunConfig
 
 MIN_COLLECTED_SECONDS: Final = 0.5  # a shorter trial leaves its garbage to automatic collection
+INPUT_ERROR_PREFIX: Final = "InputError: "  # of the error of a trial that `run` would refuse
 
 
 class Trial(msgspec.Struct, frozen=True):
@@ -64,16 +63,7 @@ def list_trials(
 
 
 def initialize_worker() -> None:
-    """Make this process leave interrupts to its parent, and exit when the parent does."""
-
-    def exit_with_parent() -> None:
-        if parent := multiprocessing.parent_process():
-            parent.join()
-            os._exit(1)
-
     os.nice(5)  # a confirming run beside the trials is bound by its wake-up latency
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=exit_with_parent, daemon=True).start()
     gc.freeze()
 
 
@@ -100,6 +90,8 @@ def run_trial(
     measure_trial = driver.run_trial if driver else measure_in_process
     try:
         result = measure_trial(build_trial_config(model, trial), limits)
+    except InputError as error:
+        return TrialResult(error=INPUT_ERROR_PREFIX + "; ".join(error.problems))
     except Exception:
         return TrialResult(error=traceback.format_exc())
     if result.seconds > MIN_COLLECTED_SECONDS:

@@ -4,7 +4,7 @@ import shlex
 import subprocess
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Final
+from typing import Final, NamedTuple
 
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import RunError
@@ -41,8 +41,12 @@ def _start_daemon(entry: HostEntry, key: bytes) -> None:
         raise RunError(f"host {entry.name}: starting its daemon through ssh failed: {output}")
 
 
-def _reach_daemon(client: DaemonClient, key: bytes) -> Machine | str:
-    """Return the daemon's machine, or the reason why it cannot be used."""
+class DaemonProblem(NamedTuple):
+    message: str
+    is_unreachable: bool = False  # otherwise the daemon answered, and waiting will not help
+
+
+def _reach_daemon(client: DaemonClient, key: bytes) -> Machine | DaemonProblem:
     entry = client.entry
     try:
         try:
@@ -50,25 +54,33 @@ def _reach_daemon(client: DaemonClient, key: bytes) -> Machine | str:
         except ConnectionRefusedError:
             if entry.ssh is None:
                 raise
-        _start_daemon(entry, key)
+        try:
+            _start_daemon(entry, key)
+        except RunError as error:
+            return DaemonProblem(str(error), is_unreachable=True)
         return client.describe_machine()
     except AuthenticationError:
-        return (
+        return DaemonProblem(
             f"host {entry.name}: its daemon has a different cluster key; set `key_file` to that "
             "key or, if it is lost, end the daemon with SIGTERM so that one with this key can start"
         )
     except OSError as error:
-        return (
+        return DaemonProblem(
             f"host {entry.name}: no daemon answers at {entry.address} port {entry.port} ({error}); "
-            "start `lighttime host` there, or change the hosts file"
+            "start `lighttime host` there, or change the hosts file",
+            is_unreachable=True,
         )
     except RunError as error:
-        return str(error)
+        return DaemonProblem(str(error))
+
+
+def connect_daemons(clients: Sequence[DaemonClient], key: bytes) -> list[Machine | DaemonProblem]:
+    with ThreadPoolExecutor(len(clients)) as executor:
+        return list(executor.map(lambda client: _reach_daemon(client, key), clients))
 
 
 def reach_daemons(clients: Sequence[DaemonClient], key: bytes) -> list[Machine]:
     """Connect `clients`, or raise one `InputError` that names every unusable host."""
-    with ThreadPoolExecutor(len(clients)) as executor:
-        results = list(executor.map(lambda client: _reach_daemon(client, key), clients))
-    raise_problems([result for result in results if isinstance(result, str)])
+    results = connect_daemons(clients, key)
+    raise_problems([result.message for result in results if isinstance(result, DaemonProblem)])
     return [result for result in results if isinstance(result, Machine)]

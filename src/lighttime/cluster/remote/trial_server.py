@@ -17,6 +17,7 @@ from lighttime.cluster.local.resources import describe_machine
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote.messages import HEARTBEAT_INTERVAL_S, TRIAL_RESULT_NAME
 from lighttime.plan.memory import get_resident_bytes
+from lighttime.plan.stall_detector import StallDetector
 
 HOST_MEMORY_SHARE: Final = 0.9  # of the available memory, for all trials together
 _DIRECTORY_PREFIX: Final = "lighttime-trial-"
@@ -54,17 +55,17 @@ class TrialServer:
     ) -> bool:
         """Write the result file in `directory`; it is empty if the trial ran out of memory.
 
-        Return False if the trial was interrupted, for example by a shutdown, and can be repeated.
+        Return False if the trial was interrupted, as by a shutdown or a stall, and can be repeated.
         """
         process = self._context.Process(
             target=_write_result, args=(self._module, directory, arguments), daemon=True
         )
         with self._free_cores:
             self._start_process(process)
-            is_out_of_memory = False
+            is_out_of_memory, detector = False, StallDetector(process.pid or 0)
             while not wait([process.sentinel], HEARTBEAT_INTERVAL_S):
                 is_out_of_memory |= self._exceeds_memory(process)
-                if is_out_of_memory or is_cancelled() or self._is_closed:
+                if is_out_of_memory or is_cancelled() or self._is_closed or detector.is_stalled():
                     process.kill()
             with self._process_lock:
                 self._processes.remove(process)

@@ -13,13 +13,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote.trial_server import HOST_MEMORY_SHARE
 from lighttime.cluster.remote.trials import TrialHost, open_trial_hosts
 from lighttime.plan.constants import UNLIMITED
 from lighttime.replay.digests import compute_plugin_digest, compute_source_digest
 from lighttime.replay.pools import WorkerPool
-from lighttime.replay.runner import Hosts
+from lighttime.replay.runner import Hosts, Observer
 from lighttime.replay.samples import SampleModel
 from lighttime.replay.simulation import ReplayLimits, TrialResult
 from lighttime.replay.worker import Trial
@@ -54,21 +55,31 @@ def load_model(directory: Path) -> SampleModel:
     return msgspec.msgpack.decode(encoded, type=TargetSampleModel, dec_hook=_decode_array)
 
 
+def _resize_pool(pool: WorkerPool, job_count: int | None, machine: Machine) -> None:
+    pool.core_count = min(job_count or UNLIMITED, machine.core_count)
+    pool.memory_bytes = int(HOST_MEMORY_SHARE * machine.memory_bytes)
+
+
 @contextlib.contextmanager
 def _open_host_pools(
-    hosts_path: Path, model: SampleModel, job_count: int | None
+    hosts_path: Path, model: SampleModel, job_count: int | None, observer: Observer
 ) -> Iterator[list[WorkerPool]]:
     """Yield a pool for each host, by descending core speed. A trial occupies one thread here."""
-    with contextlib.ExitStack() as resources, open_trial_hosts(hosts_path) as hosts:
-        directory = Path(resources.enter_context(tempfile.TemporaryDirectory("", "lighttime-")))
-        save_model(model, directory)
+    with (
+        tempfile.TemporaryDirectory("", "lighttime-") as directory,
+        ThreadPoolExecutor(UNLIMITED) as executor,
+        open_trial_hosts(hosts_path, observer.show_message) as hosts,
+    ):
+        save_model(model, Path(directory))
         pools = []
-        for host in sorted(hosts, key=lambda host: -host.machine.core_speed):
-            core_count = min(job_count or UNLIMITED, host.machine.core_count)
-            executor = resources.enter_context(ThreadPoolExecutor(core_count))
-            submit_trial = partial(executor.submit, partial(_run_remote_trial, host, directory))
-            memory_bytes = int(HOST_MEMORY_SHARE * host.machine.memory_bytes)
-            pools.append(WorkerPool(submit_trial, core_count, memory_bytes, host))
+        for host in sorted(hosts, key=lambda host: -host.machine.core_speed if host.machine else 0):
+            run_trial = partial(_run_remote_trial, host, Path(directory))
+            pools.append(pool := WorkerPool(partial(executor.submit, run_trial), host=host))
+            host.on_first_answer = partial(_resize_pool, pool, job_count)
+            if host.machine:
+                host.on_first_answer(host.machine)
+            else:
+                host.mark_lost()
         yield pools
 
 

@@ -1,6 +1,9 @@
 """The trial code of `lighttime host`. Its fork server imports this module once for all trials."""
 
+import multiprocessing
 import os
+import signal
+import threading
 from pathlib import Path
 from typing import Final
 
@@ -17,7 +20,15 @@ _SOURCE_DIGEST: Final = compute_source_digest()
 factory.warm_up()
 
 
+def _exit_with_parent() -> None:
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(1)
+
+
 def serve_trial(input_directory: Path, encoded_arguments: bytes) -> bytes:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
     worker.initialize_worker()
     reduce_garbage_collection()
     arguments = msgspec.msgpack.decode(encoded_arguments, type=TrialArguments)

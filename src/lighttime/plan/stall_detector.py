@@ -1,0 +1,28 @@
+"""Detects a process that should be computing, but is stopped or blocked."""
+
+import contextlib
+import time
+from pathlib import Path
+from typing import Final
+
+STALL_TIMEOUT: Final = 15.0  # seconds without CPU time
+_MAX_POLL_SECONDS: Final = 2.0  # after a longer interval, the caller was probably paused too
+_CPU_TIME_FIELDS: Final = slice(11, 13)  # utime and stime, counted after the process's name
+
+
+class StallDetector:
+    def __init__(self, pid: int) -> None:
+        self._path = Path(f"/proc/{pid}/stat")
+        self._cpu_times: list[bytes] = []
+        self._poll_time = time.monotonic()
+        self._idle_seconds = 0.0
+
+    def is_stalled(self) -> bool:
+        """Return whether the process has used no CPU time in the polls of `STALL_TIMEOUT`."""
+        previous_time, self._poll_time = self._poll_time, time.monotonic()
+        self._idle_seconds += min(_MAX_POLL_SECONDS, self._poll_time - previous_time)
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            cpu_times = self._path.read_bytes().rpartition(b")")[2].split()[_CPU_TIME_FIELDS]
+            if cpu_times != self._cpu_times:
+                self._cpu_times, self._idle_seconds = cpu_times, 0
+        return self._idle_seconds > STALL_TIMEOUT
