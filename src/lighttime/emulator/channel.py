@@ -8,7 +8,7 @@ from mypy_extensions import i64, mypyc_attr
 
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.horizon import LinkHorizon
-from lighttime.emulator.loss import create_loss_model
+from lighttime.emulator.loss import create_link_loss
 from lighttime.emulator.overtaking import OvertakingTracker
 from lighttime.plan.constants import NEVER
 from lighttime.plan.cursor import ContactCursor
@@ -93,14 +93,14 @@ class Channel(Radio):
         output: ChannelOutput,
         trackers: dict[int, OvertakingTracker],
     ) -> None:
-        super().__init__(link, ContactCursor(run_config.radio, link))
+        super().__init__(link, ContactCursor(run_config.get_known_radio(context.now), link))
         self.peer = int(run_config.plan.link_destination[link])
         self._context = context
         self._output = output
         self._overtaking = trackers.setdefault(self.peer, OvertakingTracker())
         self._overtaking.horizons.append(LinkHorizon(run_config, link, 0))
         self._actual = ContactCursor(run_config.actual, link)
-        self._loss = create_loss_model(run_config.settings.loss_model, run_config.seed, link)
+        self._loss = create_link_loss(run_config, link)
         self._processing_delay: int = run_config.settings.processing_delay
         downtimes: list[tuple[int, int]] = [
             (crash.time, crash.time + crash.downtime)

@@ -13,6 +13,7 @@ from lighttime.plan.plugins import LOSS_MODELS
 from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
 from lighttime.protocol.ranges import add_range
+from lighttime.scenario.run_config import RunConfig
 
 MAX_CELL_LENGTH: Final = DAY
 _MAX_EVENT_LENGTH: Final = 3650 * DAY  # no plan is longer
@@ -106,6 +107,43 @@ class PoissonLoss(LossModel):
         self._mean_gap = airtime * burst / -math.log1p(-contact.loss)
         max_cell_length = max(MAX_CELL_LENGTH, self._event_length)
         self._cell_length = max(1, min(max_cell_length, int(self._mean_gap)))
+
+
+class BranchLoss(LossModel):
+    """Has the losses of `past` for the segments that start before `time`, then those of `future`."""
+
+    def __init__(self, past: LossModel, future: LossModel, time: int) -> None:
+        super().__init__(future.seed, future.link)
+        self._past = past
+        self._future = future
+        self._time = time
+
+    def find_lost_segments(
+        self, contact: ContactCursor, burst: Burst, first: int, end: int
+    ) -> list[int]:
+        if burst.get_start_time(first) >= self._time:
+            return self._future.find_lost_segments(contact, burst, first, end)
+        if burst.get_start_time(end - 1) < self._time:
+            return self._past.find_lost_segments(contact, burst, first, end)
+        split = burst.find_segment(self._time - 1) + 1
+        lost = self._past.find_lost_segments(contact, burst, first, split).copy()
+        later = self._future.find_lost_segments(contact, burst, split, end)
+        for index in range(0, len(later), 2):
+            add_range(lost, later[index], later[index + 1])
+        return lost
+
+
+def create_link_loss(run_config: RunConfig, link: int) -> LossModel:
+    """Return the loss model of `link` in the run."""
+    name, branch = run_config.settings.loss_model, run_config.branch
+    if branch is None:
+        return create_loss_model(name, run_config.seed, link)
+    link = int(branch.loss_links[link])
+    future = create_loss_model(name, run_config.seed, link)
+    if not branch.source.time or branch.source.past_seed == run_config.seed:
+        return future
+    past = create_loss_model(name, branch.source.past_seed, link)
+    return BranchLoss(past, future, branch.source.time)
 
 
 def create_loss_model(name: str, seed: int, link: int) -> LossModel:

@@ -24,6 +24,7 @@ from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.messages import Batch, is_passive
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.timers import CallbackTimer, Scheduler, Timer
+from lighttime.scenario.intervals import has_equal_rows
 from lighttime.scenario.run_config import PlanRevision, RunConfig
 from lighttime.store.interface import PayloadRange, Recovery, Store
 
@@ -111,12 +112,17 @@ class EmulatedNode(ChannelOutput):
         incarnation = self._journal.get_counter("incarnation")
         revisions = run_config.list_revisions(index)
         revision = [known for known in revisions if known.time <= self._start_time][-1]
-        plan, settings = self._revise_plan(revision), run_config.settings
+        plan = self._revise_plan(revision, self._start_time)
+        settings = run_config.get_known_settings(self._start_time)
         self.context = Context(
             self._start_time, plan, settings, index, incarnation, self._ledger, self.payloads
         )
+        branch_time = run_config.find_branch_time(index)
+        self._branch_time: int = branch_time if branch_time > self._start_time else NEVER
+        if self._branch_time < NEVER:
+            self.context.set_timer(CallbackTimer(self.commit_if_requested), branch_time)
         for later in revisions:
-            if later.time > self._start_time:
+            if later.time > self._start_time and later.time != branch_time:
                 self.context.set_timer(
                     CallbackTimer(partial(self._apply_revision, later)), later.time
                 )
@@ -212,6 +218,8 @@ class EmulatedNode(ChannelOutput):
 
     def advance_clock(self, time: int) -> None:
         self.now = self.context.now = time
+        if time >= self._branch_time:
+            self._enter_branch()
         if time >= self._traffic.next_time:
             self._traffic.submit_due(time)
 
@@ -262,14 +270,41 @@ class EmulatedNode(ChannelOutput):
             radios.append(channel)
         return radios
 
-    def _revise_plan(self, revision: PlanRevision) -> Plan:
-        plan = self._run_config.plan
-        return replace(plan, contacts=revision.contacts) if self._run_config.revisions else plan
+    def _revise_plan(self, revision: PlanRevision, time: int) -> Plan:
+        run_config = self._run_config
+        if not run_config.revisions:
+            return run_config.plan
+        flows = run_config.get_known_flows(time)
+        return replace(run_config.plan, contacts=revision.contacts, flows=flows)
 
     def _apply_revision(self, revision: PlanRevision) -> None:
-        self.context.plan = self._revise_plan(revision)
+        self.context.plan = self._revise_plan(revision, self.now)
         self.agent.apply_plan_update(revision.routing_tables)
         self._traffic.apply_plan_update()
+
+    def _enter_branch(self) -> None:
+        """Adopt the branch's radios, plan, forecast and settings, before any event at its time."""
+        run_config, context, time = self._run_config, self.context, self._branch_time
+        self._branch_time = NEVER
+        self._traffic.submit_due(time - 1)
+        old_radio = run_config.get_known_radio(time - 1)
+        for peer, channels in self._channels.items():
+            span = self.agent.neighbors[peer].span
+            for channel, transmitter in zip(channels, span.transmitters, strict=True):
+                if not has_equal_rows(old_radio, run_config.radio, channel.link):
+                    transmitter.preempt()
+                    channel.schedule.load_table(run_config.radio, channel.link)
+                    channel.schedule.seek(self.now)
+        revisions = [item for item in run_config.list_revisions(self.index) if item.time == time]
+        if not revisions:
+            for neighbor in list(self.agent.neighbors.values()):
+                neighbor.apply_plan_update()
+            return
+        flows, settings = context.plan.flows, context.settings
+        context.settings = run_config.get_known_settings(time)
+        self._apply_revision(revisions[-1])
+        if context.plan.flows is not flows or context.settings != settings:
+            self._traffic.reload_flows()
 
     def _list_busy_times(self) -> tuple[int, ...]:
         """Return each link that is radiating a segment, followed by the segment's end time."""

@@ -89,6 +89,15 @@ def _needs_submission_order(agent: Agent, flow: Flow) -> bool:
     )
 
 
+def _can_defer_dispatch(agent: Agent, flow: Flow) -> bool:
+    return (
+        flow.priority < EXPEDITED
+        and not flow.is_backlog
+        and flow.destination.node != flow.source.node
+        and not _needs_submission_order(agent, flow)
+    )
+
+
 class RouteOutlook:
     """What the latest decision for a destination and priority permits the flows that share them."""
 
@@ -113,12 +122,7 @@ class FlowSource(Timer):
         self._fragment_limit = agent.custodian.get_fragment_limit(index)
         self._is_listed = flow.submissions is not None
         self.is_backlog: bool = flow.is_backlog
-        self._is_deferrable: bool = (
-            flow.priority < EXPEDITED
-            and not self.is_backlog
-            and flow.destination.node != flow.source.node
-            and not _needs_submission_order(agent, flow)
-        )
+        self._is_deferrable = _can_defer_dispatch(agent, flow)
         self._max_deferral: int = min(flow.min_lifetime, flow.min_deadline) // MIN_SLACK_PERIODS
         self._total_count: int = flow.count_submissions(agent.context.plan.end)
         self._recorded_count = agent.journal.get_counter(self._cursor_name)
@@ -190,6 +194,16 @@ class FlowSource(Timer):
             self._fragment_limit = limit
             self._submissions = _create_submissions(self._agent, self.index, self._flow)
         self._traffic.schedule_source(self, self._agent.context.now)
+
+    def reload_flow(self) -> None:
+        """Follow new settings, or a new forecast that has the same submissions so far."""
+        self.record_decisions()
+        agent = self._agent
+        self._flow = flow = agent.context.plan.flows[self.index]
+        self._submissions = _create_submissions(agent, self.index, flow)
+        self._is_deferrable = _can_defer_dispatch(agent, flow)
+        self._total_count = flow.count_submissions(agent.context.plan.end)
+        self.is_watched = False
 
     def abandon_retries(self, until: int) -> None:
         """Refuse the undecided submissions up to `until` for good."""
@@ -330,6 +344,18 @@ class Traffic(Timer):
         self.windows = OutboundWindows(context.plan, context.node)
         for source in self._sources.values():
             source.apply_plan_update()
+
+    def reload_flows(self) -> None:
+        """Follow the flows and settings of the context, after `apply_plan_update`."""
+        plan = self.agent.context.plan
+        self._heap, self.next_time = [], NEVER
+        self._index_bits = len(plan.flows).bit_length()
+        for index in get_flow_table(plan).list_source_flows(self.agent.context.node):
+            if index in self._sources:
+                self._sources[index].reload_flow()
+            else:
+                self._sources[index] = FlowSource(self, index, plan.flows[index])
+            self.watch_source(self._sources[index])
 
     def refuse_downtime(self, restart_time: int) -> None:
         for source in self._sources.values():

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from lighttime.emulator.loss import create_loss_model
+from lighttime.emulator.loss import create_link_loss
 from lighttime.links.records import IN_FLIGHT, LOST, NO_CONTACT, OUTAGE, QUEUE_FULL, Transit
 from lighttime.plan.constants import NEVER, NORMAL
 from lighttime.plan.cursor import ContactCursor, compute_airtime
@@ -22,7 +22,7 @@ class DatagramChannel:
         self._max_queue_time = max_queue_time
         self._radio = ContactCursor(run_config.radio, link)
         self._actual = ContactCursor(run_config.actual, link)
-        self._loss = create_loss_model(run_config.settings.loss_model, run_config.seed, link)
+        self._loss = create_link_loss(run_config, link)
         self._busy_until = 0
         self._downtimes = [
             (crash.time, crash.time + crash.downtime, crash.node != plan.link_source.item(link))

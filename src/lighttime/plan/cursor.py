@@ -98,6 +98,15 @@ class ContactCursor(Contact):
         # On a long-delay link, callers alternate between times that are light times apart.
         self._recent: list[Contact] | None = None
 
+    def load_table(self, table: ContactTable, link: int) -> None:
+        """Follow `link` in `table` from the next `seek` on."""
+        other = ContactCursor(table, link)
+        self.copy_fields(other)
+        self.columns = other.columns
+        self._first_row, self._end_row = other._first_row, other._end_row
+        self._window_row = self._window_end_row = -1
+        self._recent = None
+
     def seek(self, time: int) -> None:
         """Move to the first contact that ends after `time`."""
         if self.previous_end <= time < self.end:

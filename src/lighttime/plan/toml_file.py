@@ -25,17 +25,25 @@ def _index_key_lines(text: str) -> dict[KeyPath, int]:
     lines: dict[KeyPath, int] = {}
     array_lengths: Counter[KeyPath] = Counter()
     table: KeyPath = ()
+    last_key: KeyPath = ()
+    item_count = 0  # of the inline tables in the array of `last_key`
     for line_number, line in enumerate(text.split("\n"), 1):
         if not (match := _STATEMENT.match(line)):
+            if line.lstrip().startswith("{"):
+                for index in range(item_count, item_count := item_count + line.count("{")):
+                    lines.setdefault((*last_key, index), line_number)
             continue
-        key_path: KeyPath = tuple(part.strip("\"'") for part in re.findall(_KEY_PART, match[2]))
+        key_path: KeyPath = () if match[1] else table
+        parts = [part.strip("\"'") for part in re.findall(_KEY_PART, match[2])]
+        for part in parts:
+            if match[1] and key_path in array_lengths:  # a subtable of the array's last table
+                key_path = (*key_path, array_lengths[key_path] - 1)
+            key_path = (*key_path, part)
         if match[1] == "[[":
             array_lengths[key_path] += 1
-            key_path = table = (*key_path, array_lengths[key_path] - 1)
-        elif match[1]:
-            table = key_path
-        else:
-            key_path = table + key_path
+            key_path = (*key_path, array_lengths[key_path] - 1)
+        table = key_path if match[1] else table
+        last_key, item_count = key_path, line.count("{")
         for length in range(len(key_path) + 1):
             lines.setdefault(key_path[:length], line_number)
     return lines

@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from functools import partial
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -14,6 +13,9 @@ from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings, split_assignment
 from lighttime.plan.submissions import attach_submissions, scale_traffic
+from lighttime.scenario.branches import branch_scenario, get_base_scenario
+from lighttime.scenario.change_types import AddedContact as AddedContact
+from lighttime.scenario.change_types import Change as Change
 from lighttime.scenario.faults import build_pass_faults
 from lighttime.scenario.intervals import (
     find_passes,
@@ -22,43 +24,9 @@ from lighttime.scenario.intervals import (
     subtract_contacts,
 )
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.run_config import Crash
+from lighttime.scenario.relaxations import relax_scenario
 from lighttime.scenario.schema import FaultTable
 from lighttime.scenario.usable_time import change_schedule
-
-
-class AddedContact(NamedTuple):
-    """Contact time on `link`, with the values of its planned contact at `template_time`."""
-
-    link: int
-    start: int
-    end: int
-    template_time: int
-
-
-class Change(msgspec.Struct, frozen=True):
-    description: str
-    assignments: tuple[str, ...] = ()  # "KEY=VALUE", as for `--set`; "KEY=" removes an override
-    group: str = ""  # the changes of one group are alternatives, listed mildest first
-    added_contacts: tuple[AddedContact, ...] = ()
-    kept_counts: tuple[tuple[int, int], ...] = ()  # flows, and how many submissions each keeps
-    load: float = 1
-    lost_pass: tuple[tuple[int, ...], int] | None = None  # its links, and a time within it
-    crash: Crash | None = None
-    details: tuple[str, ...] = ()  # every pass or product, where `description` abridges them
-    is_request: bool = False  # the user gets it as a scenario, even if it changes only settings
-    deferred_rows: tuple[tuple[int, int], ...] = ()  # listed flows, and a row to omit from each
-    parts: tuple["Change", ...] = ()  # the passes or deferrals that it consists of
-
-    @property
-    def needs_scenario(self) -> bool:
-        """Whether the user gets it as a scenario's files, instead of options of `run`."""
-        return self.is_request or bool(self.added_contacts)
-
-    @property
-    def affects_plan(self) -> bool:
-        edits = self.added_contacts, self.kept_counts, self.deferred_rows
-        return any((*edits, self.lost_pass, self.crash)) or self.load != 1
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -129,8 +97,11 @@ def expand_assignments(settings: Settings, assignments: Iterable[str]) -> list[s
 
 
 def change_settings(settings: Settings, changes: Iterable[Change]) -> Settings:
-    """Apply all removals, then the result of `expand_assignments`."""
-    assignments = [assignment for change in changes for assignment in change.assignments]
+    """Apply all removals, then the result of `expand_assignments`.
+
+    The assignments of a change after plan time 0 belong to the scenario's branch instead.
+    """
+    assignments = [item for change in changes if not change.time for item in change.assignments]
     for key, value in map(split_assignment, assignments):
         if not value:
             settings = _remove_override(settings, key)
@@ -200,7 +171,16 @@ def _add_contacts(scenario: Scenario, contacts: list[AddedContact]) -> Scenario:
 
 
 def change_scenario(scenario: Scenario, change: Change) -> Scenario:
-    """Apply all of `change` except its assignments."""
+    """Apply all of `change` except the assignments that `change_settings` applies."""
+    if change.edits_base:
+        branch, scenario = scenario.branch, _edit_base(get_base_scenario(scenario), change)
+        if branch:
+            scenario = branch_scenario(scenario, branch.change, branch.past_seed)
+    return scenario if change.time is None else branch_scenario(scenario, change)
+
+
+def _edit_base(scenario: Scenario, change: Change) -> Scenario:
+    scenario = relax_scenario(scenario, change.relaxations)
     if change.added_contacts:
         contacts = [
             AddedContact(link, *(time + scenario.start for time in times))
@@ -210,8 +190,9 @@ def change_scenario(scenario: Scenario, change: Change) -> Scenario:
     plan = scenario.plan
     flows = list(plan.flows)
     for index, kept_count in change.kept_counts:
-        flows[index] = _thin_flow(plan, flows[index], kept_count)
-    deferred_rows = set(change.deferred_rows)
+        if index < len(flows):  # a further flow exists only in a branch
+            flows[index] = _thin_flow(plan, flows[index], kept_count)
+    deferred_rows = {item for item in change.deferred_rows if item[0] < len(flows)}
     for index in {index for index, _ in deferred_rows}:
         rows = range(flows[index].count_submissions(plan.end))
         kept_rows = [row for row in rows if (index, row) not in deferred_rows]

@@ -9,7 +9,7 @@ from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
 from lighttime.plan.overrides import matches_pattern
 from lighttime.scenario.acquisition import remove_acquisitions
-from lighttime.scenario.intervals import find_passes, remove_windows, select_rows
+from lighttime.scenario.intervals import find_passes, select_rows, subtract_contacts
 from lighttime.scenario.model import ErrorModel, LinkFault
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.tracks import find_tracks
@@ -26,15 +26,8 @@ def _hash_to_uniform(seed: int, *keys: IntArray) -> FloatArray:
     return (state >> np.uint64(11)).astype(np.float64) / (1 << 53)
 
 
-def sample_actual_contacts(plan: Plan, model: ErrorModel, seed: int) -> ContactTable:
-    """Return the planned contacts less the damage that `model` draws for `seed`.
-
-    The passes of a track share their draws.
-    """
-    if not (model.lost or model.late or model.cut_short or model.interrupted):
-        return plan.contacts
-    usable, plan = plan.contacts, plan.get_scheduled_plan()
-    passes = find_passes(plan.contacts)
+def draw_damage(plan: Plan, passes: ContactTable, model: ErrorModel, seed: int) -> ContactTable:
+    """Return the parts of `passes` that `model` removes for `seed`. A track shares its draws."""
     source, destination = plan.link_source[passes.link], plan.link_destination[passes.link]
     node_pair = np.minimum(source, destination) * len(plan.nodes) + np.maximum(source, destination)
     track_start = passes.start[find_tracks(plan, passes)]
@@ -53,12 +46,23 @@ def sample_actual_contacts(plan: Plan, model: ErrorModel, seed: int) -> ContactT
         [is_late, is_cut_short], [0, slack], _floor_to_milliseconds(slack * position_draw)
     )
     rows = np.flatnonzero(~is_intact & (duration < plan.permanent_duration) & (length > 0))
-    offsets = rows.searchsorted(passes.offsets)
-    windows = offsets, start[rows], (start + length)[rows]
-    actual = remove_windows(usable, *windows)
-    if plan.contacts.acquisition_time is None:
+    return select_rows(passes, rows, start=start[rows], end=(start + length)[rows])
+
+
+def remove_damage(plan: Plan, damage: ContactTable) -> ContactTable:
+    """Return the planned contacts less `damage`, and less the acquisition after each part."""
+    actual, scheduled = subtract_contacts(plan.contacts, damage), plan.get_scheduled_plan().contacts
+    if scheduled.acquisition_time is None:
         return actual
-    return remove_acquisitions(actual, remove_windows(plan.contacts, *windows))
+    return remove_acquisitions(actual, subtract_contacts(scheduled, damage))
+
+
+def sample_actual_contacts(plan: Plan, model: ErrorModel, seed: int) -> ContactTable:
+    """Return the planned contacts less the damage that `model` draws for `seed`."""
+    if not model.has_outages:
+        return plan.contacts
+    scheduled = plan.get_scheduled_plan()
+    return remove_damage(plan, draw_damage(scheduled, find_passes(scheduled.contacts), model, seed))
 
 
 def remove_reacquisitions(table: ContactTable, plan: Plan, faults: list[LinkFault]) -> ContactTable:

@@ -9,6 +9,7 @@ import numpy as np
 from lighttime.plan.constants import NEVER
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.units import format_duration
 from lighttime.scenario.intervals import find_passes, select_rows
 from lighttime.scenario.model import LinkFault
@@ -47,25 +48,28 @@ def _check_keys(table: FaultTable) -> None:
         raise InputError(*(f"a fault of kind {table.kind!r} {problem}" for problem in problems))
 
 
-def _find_links(table: FaultTable, plan: Plan, resolver: NodeResolver) -> list[int]:
-    """Return the links that match "A->B" or "A<->B", where either node may be "*"."""
-    if not (match := re.fullmatch(r"(.+?)(<?->)(.+)", table.link or "")):
-        raise InputError(f"link {table.link!r} is not of the form 'A->B' or 'A<->B'")
-    first, second = (
-        range(len(plan.nodes)) if name.strip() == "*" else [resolver.find_node(name)]
-        for name in (match[1], match[3])
-    )
+def _find_nodes(pattern: str, plan: Plan) -> set[int]:
+    if WILDCARD not in pattern:
+        return {NodeResolver(plan.nodes).find_node(pattern)}
+    return {index for index, node in enumerate(plan.nodes) if matches_pattern(pattern, node.name)}
+
+
+def find_links(pattern: str, link_type: str | None, plan: Plan) -> list[int]:
+    """Return the links that match "A->B" or "A<->B", where either name may contain "*"."""
+    if not (match := re.fullmatch(r"(.+?)(<?->)(.+)", pattern)):
+        raise InputError(f"link {pattern!r} is not of the form 'A->B' or 'A<->B'")
+    first, second = (_find_nodes(name.strip(), plan) for name in (match[1], match[3]))
     pairs = zip(plan.link_source.tolist(), plan.link_destination.tolist(), strict=True)
     links = [
         link
         for link, (source, destination) in enumerate(pairs)
         if (source in first and destination in second)
         or (match[2] == "<->" and source in second and destination in first)
-        if table.link_type in (None, plan.link_types[plan.link_type[link]])
+        if link_type in (None, plan.link_types[plan.link_type[link]])
     ]
     if not links:
-        link_type = f" with link_type {table.link_type!r}" if table.link_type else ""
-        raise InputError(f"the plan has no link {table.link!r}{link_type}")
+        suffix = f" with link_type {link_type!r}" if link_type else ""
+        raise InputError(f"the plan has no link {pattern!r}{suffix}")
     return links
 
 
@@ -110,6 +114,35 @@ def list_affected_links(fault: LinkFault, contacts: ContactTable) -> list[int]:
     return np.intersect1d(fault.links, links).tolist()  # type: ignore[no-any-return]
 
 
+def build_fault(
+    table: FaultTable, plan: Plan, passes: ContactTable, contacts: ContactTable
+) -> list[LinkFault] | Crash:
+    """Return the effect of `table`. `contacts` has the time that any revision of `plan` plans."""
+    _check_keys(table)
+    if table.kind == "crash":
+        node = NodeResolver(plan.nodes).find_node(table.node or "")
+        if (table.at or 0) >= plan.end:
+            raise InputError(f"the plan has ended by then, at {format_duration(plan.end)}")
+        return Crash(node, table.at or 0, table.duration or 0)
+    links = find_links(table.link or "", table.link_type, plan)
+    if table.kind not in ("outage", "change"):
+        return build_pass_faults(table, links, plan, passes)
+    fault = LinkFault(
+        links,
+        table.start or 0,
+        table.end or NEVER,
+        outage=table.kind == "outage",
+        announced=bool(table.announced),
+        **{key: getattr(table, key) for key in CHANGE_KEYS},
+    )
+    if not list_affected_links(fault, contacts):
+        end = f"to {format_duration(table.end)}" if table.end else "on"
+        raise InputError(
+            f"link {table.link!r} has no planned contact from {format_duration(fault.start)} {end}"
+        )
+    return [fault]
+
+
 def build_faults(
     entries: list[Entry[FaultTable]], plan: Plan, revisions: list[PlanRevision]
 ) -> tuple[list[LinkFault], list[Crash]]:
@@ -117,38 +150,16 @@ def build_faults(
     crashes: list[Crash] = []
     if not entries:
         return faults, crashes
-    resolver = NodeResolver(plan.nodes)
     passes = find_passes(plan.contacts)
     contacts = merge_revisions(plan, revisions).contacts
     for entry in entries:
         if not entry.is_complete:
             continue
-        table = entry.table
         try:
-            _check_keys(table)
-            if table.kind == "crash":
-                node = resolver.find_node(table.node or "")
-                if (table.at or 0) >= plan.end:
-                    raise InputError(f"the plan has ended by then, at {format_duration(plan.end)}")
-                crashes.append(Crash(node, table.at or 0, table.duration or 0))
-            elif table.kind in ("outage", "change"):
-                fault = LinkFault(
-                    _find_links(table, plan, resolver),
-                    table.start or 0,
-                    table.end or NEVER,
-                    outage=table.kind == "outage",
-                    announced=bool(table.announced),
-                    **{key: getattr(table, key) for key in CHANGE_KEYS},
-                )
-                if not list_affected_links(fault, contacts):
-                    end = f"to {format_duration(table.end)}" if table.end else "on"
-                    raise InputError(
-                        f"link {table.link!r} has no planned contact from "
-                        f"{format_duration(fault.start)} {end}"
-                    )
-                faults.append(fault)
+            if isinstance(effect := build_fault(entry.table, plan, passes, contacts), Crash):
+                crashes.append(effect)
             else:
-                faults += build_pass_faults(table, _find_links(table, plan, resolver), plan, passes)
+                faults += effect
         except InputError as error:
             for problem in error.problems:
                 entry.report_problem("", problem)

@@ -100,9 +100,26 @@ def find_passes(table: ContactTable) -> ContactTable:
     return _merge_rows(table, table.start[1:] != table.end[:-1])
 
 
-def merge_equal_contacts(table: ContactTable, time: int) -> ContactTable:
-    """Merge the rows that meet at `time` and have equal values."""
+def splice_contacts(old: ContactTable, new: ContactTable, times: IntArray) -> ContactTable:
+    """Return `old`, replaced by `new` on each link from its entry in `times` on.
+
+    A row of `old` continues across that time if `new` has the same values.
+    """
+    windows = np.arange(len(times) + 1), times, np.full_like(times, NEVER)
+    table = overlay_contacts(remove_windows(old, *windows), clip_to_windows(new, *windows)[0])
+    joint_times = times.copy()
+    joint_times[old.link[old.end == times[old.link]]] = NEVER
+    time = joint_times[table.link[1:]]
     is_separate = (table.start[1:] != time) | (table.end[:-1] != time)
     for column in (table.rate, table.delay, table.loss, table.burst):
         is_separate |= column[1:] != column[:-1]
     return _merge_rows(table, is_separate)
+
+
+def has_equal_rows(first: ContactTable, second: ContactTable, link: int) -> bool:
+    """Return whether `link` has the same contacts in both tables."""
+    first_rows, second_rows = (slice(*table.offsets[link : link + 2]) for table in (first, second))
+    return all(
+        np.array_equal(getattr(first, name)[first_rows], getattr(second, name)[second_rows])
+        for name in CONTACT_COLUMNS
+    )

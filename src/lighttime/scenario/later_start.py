@@ -72,18 +72,23 @@ def _shift_crashes(crashes: list[Crash], start: int) -> list[Crash]:
     ]
 
 
+def drop_superseded_revisions(revisions: list[PlanRevision]) -> list[PlanRevision]:
+    """Return `revisions` from the last that all nodes know at plan time 0; none if no other is."""
+    indexes = (index for index, item in enumerate(revisions) if not item.time and not item.nodes)
+    revisions = revisions[max(indexes, default=0) :]
+    return revisions if len(revisions) > 1 else []
+
+
 def _shift_revisions(revisions: list[PlanRevision], start: int) -> list[PlanRevision]:
     shifted: list[PlanRevision] = []
     for revision in revisions:
-        if revision.time <= start and revision.nodes is None:
-            shifted.clear()
         time, contacts = (
             _shift_time(revision.time, start),
             _shift_contacts(revision.contacts, start),
         )
         scheduled = revision.scheduled and _shift_scheduled_contacts(revision.scheduled, start)
         shifted.append(PlanRevision(time, revision.nodes, contacts, scheduled=scheduled))
-    return shifted if len(shifted) > 1 else []
+    return drop_superseded_revisions(shifted)
 
 
 def shift_scenario(scenario: Scenario, start: int) -> Scenario:

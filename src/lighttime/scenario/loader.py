@@ -33,6 +33,8 @@ from lighttime.scenario.contact_list import (
     ContactList,
     build_contact_list,
 )
+from lighttime.scenario.change_files import ChangeReader, apply_option
+from lighttime.scenario.contact_times import ContactAligner, replace_date, replace_dates
 from lighttime.scenario.faults import build_faults
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.json_file import parse_json_array
@@ -70,7 +72,6 @@ from lighttime.scenario.usable_time import reduce_to_usable_time
 
 ResultT = TypeVar("ResultT")
 _MAX_CRASH_COUNT: Final = 100_000  # expected, per key of `error_model.crashes`
-_TIME_KEYS: Final = ("at", "start", "end", "start_time", "end_time")
 
 
 def derive_nodes(contacts: ContactList, problems: list[str]) -> list[Node]:
@@ -148,24 +149,6 @@ class _ScenarioLoader:
         format_name = files.format if has_format else None
         return read_contacts(path, PlanOptions(format_name, files.rate, files.delay))
 
-    def _replace_date(self, value: object) -> object:
-        """Return a date, quoted or not, as a duration since the epoch; other values as they are."""
-        if not isinstance(value, date | str) or not times.is_timestamp(str(value)):
-            return value
-        return f"{times.parse_plan_time(str(value), self.epoch)} ns"
-
-    def _replace_dates(
-        self, document: Document, key_path: KeyPath, table: dict[str, object]
-    ) -> bool:
-        """Replace the dates in `table` by durations. Return False if one was reported instead."""
-        problem_count = len(document.problems)
-        for key in filter(table.__contains__, _TIME_KEYS):
-            try:
-                table[key] = self._replace_date(table[key])
-            except InputError as error:
-                document.report_problem((*key_path, key), f"{key}: {error}")
-        return len(document.problems) == problem_count
-
     def _read_entries(
         self, key: str, struct_type: type[StructT], file_name: str | None = None
     ) -> list[Entry[StructT]]:
@@ -180,7 +163,7 @@ class _ScenarioLoader:
                     for name, value in item.items()
                     if value is not None and not (name == "end_time" and value in (-1, "-1"))
                 }
-                if not self._replace_dates(document, key_path, item):
+                if not replace_dates(document, key_path, item, self.epoch):
                     return
             problem_count = len(self.problems)
             if table := document.convert_struct(item, struct_type, key_path, key_names):
@@ -197,27 +180,6 @@ class _ScenarioLoader:
         for index, item in enumerate(getattr(self.table, key)):
             add_entry(self.document, (key, index), item)
         return entries
-
-    def _align_days(self, contacts: ContactList, first_day: int) -> ContactList:
-        """Align `contacts`, whose times count from midnight of day `first_day`, with the plan."""
-        if contacts.has_days_of_year and self.epoch is not None:
-            year = times.convert_to_datetime(self.epoch).year
-            return replace(
-                contacts, epoch=times.parse_timestamp(f"{year}-001") + (first_day - 1) * DAY
-            )
-        if self.epoch is not None and self.epoch % DAY:
-            reason = f"the epoch, {times.format_timestamp(self.epoch)}, is not at midnight"
-        elif self.first_day is not None:
-            return times.shift_times(contacts, (first_day - self.first_day) * DAY)
-        elif first_day > 1:
-            reason = f"the days start at {first_day}, and the plan does not number its days"
-        else:
-            return contacts
-        self.problems.append(
-            f"{contacts.path}:{contacts.line.min(initial=2)}: the day numbers are ambiguous: "
-            f"{reason}; give dates, or durations since the plan's start"
-        )
-        return contacts
 
     def _find_first_day(self, planned: ContactList) -> int | None:
         """Return the number of the day that begins at plan time 0, if `planned` numbers days."""
@@ -241,22 +203,8 @@ class _ScenarioLoader:
         self, contacts: ContactList, nodes: list[Node] | None, *, sets_epoch: bool = False
     ) -> ContactList:
         """Return `contacts` indexed by `nodes` and in plan time, and record their problems."""
-        if nodes is not None:
-            contacts = resolve_node_labels(contacts, nodes)
-        if contacts.first_day is not None:
-            contacts = self._align_days(contacts, contacts.first_day)
-        if contacts.epoch is not None:
-            if self.epoch is None:
-                self.problems.append(
-                    f"{contacts.path}:1: this file has dates but the planned contacts have "
-                    "offsets; set `epoch` in scenario.toml"
-                )
-            else:
-                contacts = times.shift_times(contacts, contacts.epoch - self.epoch)
-        if nodes:
-            contacts = convert_to_transmit_times(
-                contacts, nodes, self.time_reference, may_move_epoch=sets_epoch
-            )
+        aligner = ContactAligner(self.epoch, self.first_day, self.time_reference)
+        contacts = aligner.align_contacts(contacts, nodes, may_move_epoch=sets_epoch)
         is_inherited = self.time_reference is not None and not self.table.files.time_reference
         if is_inherited and not contacts.reference_statements:
             self.warnings.append(
@@ -265,7 +213,6 @@ class _ScenarioLoader:
             )
         if sets_epoch:
             self.epoch = contacts.epoch
-        contacts = remove_invalid_contacts(contacts)
         self.problems += contacts.problems
         self.warnings += contacts.warnings
         return contacts
@@ -295,7 +242,7 @@ class _ScenarioLoader:
     def _find_plan_end(
         self, contacts: ContactList, updates: list[PlanUpdate], flows: list[Entry[schema.FlowTable]]
     ) -> int:
-        end = self._parse_key("end", lambda value: parse_duration(str(self._replace_date(value))))
+        end = self._parse_key("end", lambda value: parse_duration(str(replace_date(value, self.epoch))))
         if end is None:
             lists = [contacts, *(update.contacts for update in updates)]
             end = max(times.find_last_end(*lists), *(item.last_receive_time or 0 for item in lists))
@@ -396,6 +343,21 @@ class _ScenarioLoader:
         self.warnings += [f"{actual.path}: {warning}" for warning in warnings]
         return table
 
+    def _apply_branch(self, scenario: Scenario) -> Scenario:
+        key_path, item = ("branch",), self.table.branch
+        if item is None or self.problems:
+            return scenario
+        if isinstance(item, dict) and not replace_dates(self.document, key_path, item, self.epoch):
+            return scenario
+        if not (table := self.document.convert_struct(item, schema.BranchTable, key_path)):
+            return scenario
+        if not 0 <= (time := table.at - scenario.start) < scenario.plan.end:
+            self.document.report_problem((*key_path, "at"), "at: expected a time within the plan")
+            return scenario
+        reader = ChangeReader(self.document, self.directory, scenario, time)
+        change = reader.read_change(table, key_path, "")
+        return scenario if self.problems else apply_option(scenario, change, table.past_seed)
+
     def load_files(self) -> Scenario:
         files = self.table.files
         with ThreadPoolExecutor(1) as executor:  # Polars and NumPy release the GIL
@@ -463,9 +425,11 @@ class _ScenarioLoader:
             revisions=revisions,
             backlog_lines=backlog_lines,
             time_reference=() if reference is None else tuple(reference.nonzero()[0].tolist()),
+            plan_options=PlanOptions(None, files.rate, files.delay),
+            first_day=self.first_day,
         )
         scenario = reduce_to_usable_time(scenario, self.table.acquisition_time)
-        scenario = shift_scenario(scenario, start)
+        scenario = self._apply_branch(shift_scenario(scenario, start))
         self.warnings += [f"{planned.path}: {text}" for text in list_loss_warnings(scenario.plan)]
         return replace(scenario, warnings=group_messages(self.warnings))
 

@@ -1,7 +1,7 @@
 """A scenario: the plan, and everything about its execution that nodes do not know."""
 
 from dataclasses import dataclass, field
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 from msgspec import Meta
@@ -9,7 +9,11 @@ from msgspec import Meta
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Flow, IntArray, Plan, Schedule
 from lighttime.plan.settings import PositiveDuration, Settings
+from lighttime.scenario.formats.options import NO_OPTIONS, PlanOptions
 from lighttime.scenario.run_config import Crash, PlanRevision
+
+if TYPE_CHECKING:
+    from lighttime.scenario.change_types import Branch
 
 Probability = Annotated[float, Meta(ge=0, le=1, extra={"unit": "probability"})]
 MAX_SEED = (1 << 63) - 1
@@ -51,6 +55,10 @@ class ErrorModel(msgspec.Struct, frozen=True):
     min_fraction: Probability = 0.1
     max_fraction: Probability = 0.5
     crashes: dict[str, CrashModel] = {}  # keyed by node name, which may contain `*`
+
+    @property
+    def has_outages(self) -> bool:
+        return bool(self.lost or self.late or self.cut_short or self.interrupted)
 
 
 class UncutContacts(msgspec.Struct, frozen=True, eq=False):
@@ -96,6 +104,10 @@ class Scenario:
     uncut: UncutContacts | None = None  # None without a `start` key
     # The nodes at which the times of the planned contacts' file hold. `plan` has transmit times.
     time_reference: tuple[int, ...] = ()
+    # For further plan files: the rate and delay of `[files]`, and the day number at the epoch.
+    plan_options: PlanOptions = NO_OPTIONS
+    first_day: int | None = None
+    branch: "Branch | None" = None  # the other fields already have its change
 
     @property
     def start(self) -> int:

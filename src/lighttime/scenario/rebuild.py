@@ -36,11 +36,13 @@ def rebuild_scenario(run_config: RunConfig) -> Scenario:
             flow = flow.replace_lifetime(default_lifetime)
         return structs.replace(flow, max_fragment_size=UNLIMITED, leading_row_count=0)
 
+    branch = run_config.branch and run_config.branch.source
     return Scenario(
         run_config.name,
         replace(plan, flows=[*map(restore_flow, plan.flows)]),
         settings=settings,
         seed=run_config.seed,
         revisions=run_config.revisions,
+        branch=branch and structs.replace(branch, flows=[*map(restore_flow, branch.flows)]),
         **structs.asdict(inputs),
     )

@@ -10,10 +10,10 @@ from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.fragments import FRAGMENT_LIMITS_TABLE
 from lighttime.plan.input_buffers import assign_input_buffers
-from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.overrides import get_flow_settings, get_node_settings
 from lighttime.plan.settings import Settings
-from lighttime.plan.settings_file import validate_settings
+from lighttime.plan.settings_file import load_settings, validate_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.plan.units import format_duration
 from lighttime.scenario.antenna_conflicts import remove_antenna_conflicts
@@ -22,11 +22,14 @@ from lighttime.scenario.backlog import (
     check_backlog_storage,
     choose_backlog_fragments,
 )
+from lighttime.scenario.branch_samples import number_loss_links, sample_branch_contacts, sample_branch_crashes
+from lighttime.scenario.branches import describe_immutable_key, get_base_scenario, list_immutable_keys
+from lighttime.scenario.change_types import Branch, ResolvedBranch
+from lighttime.scenario.products import change_products
 from lighttime.scenario.damage import (
     apply_fault,
     remove_reacquisitions,
     sample_actual_contacts,
-    sample_crashes,
 )
 from lighttime.scenario.intervals import (
     clip_to_windows,
@@ -36,7 +39,7 @@ from lighttime.scenario.intervals import (
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.revisions import find_believed_contacts, merge_revisions
-from lighttime.scenario.run_config import Crash, PayloadMode, RunConfig
+from lighttime.scenario.run_config import Crash, PayloadMode, PlanRevision, RunConfig
 from lighttime.scenario.traffic_limit import check_traffic_limit
 from lighttime.scenario.usable_time import restore_schedule
 from lighttime.solvers.route_samples import limit_fragment_sizes
@@ -69,7 +72,10 @@ def resolve_plan(
 def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
     """Return `RunConfig.radio` and `RunConfig.actual`."""
     radio = planned = scenario.plan.contacts
-    actual = scenario.actual or sample_actual_contacts(scenario.plan, scenario.error_model, seed)
+    if scenario.branch:
+        actual = sample_branch_contacts(scenario, scenario.branch, seed)
+    else:
+        actual = scenario.actual or sample_actual_contacts(scenario.plan, scenario.error_model, seed)
     for fault in scenario.faults:
         actual = apply_fault(actual, fault)
     actual = remove_reacquisitions(actual, scenario.plan, scenario.faults)
@@ -114,6 +120,46 @@ def _merge_crashes(crashes: list[Crash], plan_end: int) -> list[Crash]:
     return sorted(merged, key=lambda crash: crash.time)
 
 
+def _plan_first_revision(
+    scenario: Scenario, plan: Plan, settings: Settings
+) -> tuple[Plan, dict[str, IntArray]]:
+    """Return `plan` with its fragment sizes, and the routing tables of its first revision."""
+    raise_problems(check_traffic_limit(scenario, plan, settings))
+    revisions = scenario.revisions
+    first_plan = replace(plan, contacts=revisions[0].contacts) if revisions else plan
+    tables = build_routing_tables(first_plan, settings)
+    plan = replace(plan, flows=limit_fragment_sizes(first_plan, settings, tables))
+    plan = choose_backlog_fragments(scenario, plan, settings)
+    raise_problems(check_traffic_limit(scenario, plan, settings))  # with the routes' fragment sizes
+    return plan, tables
+
+
+def _plan_revision(
+    scenario: Scenario, plan: Plan, settings: Settings, revision: PlanRevision
+) -> PlanRevision:
+    """Return a later `revision` with its routing tables and fragment sizes."""
+    revised_plan = replace(plan, contacts=revision.contacts)
+    tables = build_routing_tables(revised_plan, settings)
+    flows = limit_fragment_sizes(revised_plan, settings, tables)
+    raise_problems(check_traffic_limit(scenario, replace(plan, flows=flows), settings))
+    tables[FRAGMENT_LIMITS_TABLE] = np.array([flow.max_fragment_size for flow in flows], np.int64)
+    return structs.replace(revision, routing_tables=tables)
+
+
+def _resolve_branch(
+    scenario: Scenario, source: Branch, settings: Settings, radio: ContactTable
+) -> ResolvedBranch:
+    base = get_base_scenario(scenario)
+    later_settings = load_settings(assignments=source.change.assignments, base=settings)
+    raise_problems([*map(describe_immutable_key, list_immutable_keys(settings, later_settings))])
+    base_radio = resolve_contacts(base, source.past_seed)[0]
+    # A replay that tests a cause may have edited the past itself.
+    differences = subtract_contacts(radio, base_radio), subtract_contacts(base_radio, radio)
+    is_past_edited = any((table.start < source.time).any() for table in differences)
+    known_radio = radio if is_past_edited else base_radio
+    return ResolvedBranch(source, known_radio, later_settings, number_loss_links(base))
+
+
 def build_run_config(
     scenario: Scenario,
     settings: Settings | None = None,
@@ -138,30 +184,33 @@ def build_run_config(
     if not 0 <= fast_forward < scenario.plan.end:
         plan_end = format_duration(scenario.plan.end)
         raise InputError(f"--fast-forward must be before the plan's end at {plan_end}")
-    plan = resolve_plan(scenario.plan, settings, duration, load)
-    raise_problems(check_traffic_limit(scenario, plan, settings))
+    source, branch = scenario.branch, None
     radio, actual = resolve_contacts(scenario, seed)
-    revisions = [
-        structs.replace(
-            revision,
-            routing_tables=build_routing_tables(
-                replace(plan, contacts=revision.contacts), settings
-            ),
-        )
-        for revision in scenario.revisions
-    ]
-    routing_tables = {} if revisions else build_routing_tables(plan, settings)
-    first_plan = replace(plan, contacts=revisions[0].contacts) if revisions else plan
-    first_tables = revisions[0].routing_tables if revisions else routing_tables
-    plan = replace(plan, flows=limit_fragment_sizes(first_plan, settings, first_tables))
-    plan = choose_backlog_fragments(scenario, plan, settings)
-    raise_problems(check_traffic_limit(scenario, plan, settings))  # with the routes' fragment sizes
-    for revision in revisions[1:]:
-        revised_plan = replace(plan, contacts=revision.contacts)
-        flows = limit_fragment_sizes(revised_plan, settings, revision.routing_tables)
-        raise_problems(check_traffic_limit(scenario, replace(plan, flows=flows), settings))
-        limits = np.array([flow.max_fragment_size for flow in flows], np.int64)
-        revision.routing_tables[FRAGMENT_LIMITS_TABLE] = limits
+    # The first plan and forecast determine the input buffers and the fragment sizes.
+    first = get_base_scenario(scenario) if source else scenario
+    if source and not source.time:
+        first = replace(scenario, plan=replace(scenario.plan, flows=source.flows))
+    plan = replace(
+        resolve_plan(first.plan, settings, duration, load),
+        contacts=scenario.plan.contacts,
+        schedule=scenario.plan.schedule,
+    )
+    if source and not source.time:
+        source = structs.replace(source, flows=plan.flows)
+        plan = replace(plan, flows=change_products(plan.flows, source.change.products, 0))
+    plan, routing_tables = _plan_first_revision(scenario, plan, settings)
+    if source:
+        source = structs.replace(source, flows=plan.flows) if source.time else source
+        branch = _resolve_branch(scenario, source, settings, radio)
+    revisions = [structs.replace(item, routing_tables=routing_tables) for item in scenario.revisions[:1]]
+    first_plan = plan
+    if source and source.time:
+        plan = replace(plan, flows=change_products(plan.flows, source.change.products, source.time))
+    for revision in scenario.revisions[1:]:
+        if branch and revision.time >= branch.source.time:
+            revisions.append(_plan_revision(scenario, plan, branch.settings, revision))
+        else:
+            revisions.append(_plan_revision(scenario, first_plan, settings, revision))
     raise_problems(check_backlog_storage(scenario, plan, settings))
     raise_problems(check_backlog_deadlock(scenario, plan, settings))
     return RunConfig(
@@ -170,7 +219,7 @@ def build_run_config(
         radio=radio,
         actual=actual,
         crashes=_merge_crashes(
-            scenario.crashes + sample_crashes(plan, scenario.error_model, seed), plan.end
+            scenario.crashes + sample_branch_crashes(scenario, seed), plan.end
         ),
         settings=settings,
         seed=seed,
@@ -180,6 +229,7 @@ def build_run_config(
         fast_forward=fast_forward,
         load=float(load),
         revisions=revisions,
-        routing_tables=routing_tables,
+        routing_tables={} if revisions else routing_tables,
         contact_inputs=scenario.get_contact_inputs(),
+        branch=branch,
     )

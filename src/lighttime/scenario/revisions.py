@@ -16,13 +16,7 @@ from lighttime.scenario.contact_list import (
     build_plan,
     reindex_contacts,
 )
-from lighttime.scenario.intervals import (
-    clip_to_windows,
-    merge_equal_contacts,
-    overlay_contacts,
-    remove_windows,
-    subtract_contacts,
-)
+from lighttime.scenario.intervals import overlay_contacts, splice_contacts, subtract_contacts
 from lighttime.scenario.run_config import PlanRevision
 
 
@@ -36,10 +30,7 @@ def _splice_contacts(
     old: ContactTable, new: ContactTable, time: int, is_revised: np.ndarray
 ) -> ContactTable:
     """Return `old`, replaced by `new` from `time` on the links that `is_revised` selects."""
-    offsets = np.append(0, is_revised.cumsum())
-    windows = offsets, np.full(offsets[-1], time), np.full(offsets[-1], NEVER)
-    parts = remove_windows(old, *windows), clip_to_windows(new, *windows)[0]
-    return merge_equal_contacts(overlay_contacts(*parts), time)
+    return splice_contacts(old, new, np.where(is_revised, time, NEVER))
 
 
 def build_revised_plan(

@@ -16,6 +16,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import replace_file
 from lighttime.plan.model import ContactTable, Flow, Node, Plan, Policy, Schedule
 from lighttime.plan.settings import Settings
+from lighttime.scenario.change_types import ResolvedBranch
 from lighttime.scenario.intervals import CONTACT_COLUMNS
 from lighttime.scenario.model import ContactInputs
 from lighttime.scenario.run_config import (
@@ -75,6 +76,7 @@ class _RunConfigFields(msgspec.Struct):
     load: float = 1.0
     cancelling_outages: list[CancellingOutage] = []
     contact_inputs: ContactInputs | None = None
+    branch: ResolvedBranch | None = None
 
 
 class _Header(msgspec.Struct):

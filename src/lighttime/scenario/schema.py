@@ -15,6 +15,7 @@ from lighttime.scenario.model import MAX_SEED, Probability
 SCENARIO_FILE_NAME: Final = "scenario.toml"
 SUBMISSIONS_FILE_NAME: Final = "submissions.csv"
 BACKLOG_FILE_NAME: Final = "backlog.csv"
+ADDED_CONTACTS_FILE_NAME: Final = "added_contacts.csv"
 MAX_RATE: Final = 10**12
 MAX_IPN_NUMBER: Final = (1 << 63) - 1
 
@@ -101,6 +102,33 @@ class PlanUpdateTable(msgspec.Struct):
     nodes: Annotated[list[NodeReference], Meta(min_length=1)] | None = None
 
 
+class CancellationTable(msgspec.Struct):
+    link: str
+    link_type: str | None = None
+    start: PlanTime | None = None
+    end: PlanTime | None = None
+
+
+class ProductTable(msgspec.Struct):
+    name: str | None = None  # may contain `*`, as may `flow`
+    flow: str | None = None
+    priority: Literal["bulk", "normal", "expedited"] | None = None
+    drop: bool = False
+
+
+class ChangeTable(msgspec.Struct, kw_only=True):
+    add_contacts: str | None = None
+    settings: Any = None
+    cancel: list[Any] = []
+    faults: list[Any] = []
+    products: list[Any] = []
+
+
+class BranchTable(ChangeTable):
+    at: PlanTime
+    past_seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] | None = None
+
+
 class ScenarioTable(msgspec.Struct, kw_only=True):
     """The top level. Tables typed `Any` are converted separately, to report all problems."""
 
@@ -119,6 +147,7 @@ class ScenarioTable(msgspec.Struct, kw_only=True):
     policies: list[Any] = []
     faults: list[Any] = []
     plan_updates: list[Any] = []
+    branch: Any = None
 
 
 # CCSDS JSON keys whose names differ from those of the equivalent TOML tables.

@@ -80,5 +80,4 @@ def change_schedule(scenario: Scenario, change: Callable[[Scenario], Scenario]) 
     `change` gets the times of the scenario's files, which are later by `scenario.start`.
     """
     changed = change(restore_schedule(restore_start(scenario)))
-    changed = reduce_to_usable_time(changed) if scenario.plan.schedule else changed
-    return shift_scenario(changed, scenario.start)
+    return shift_scenario(reduce_to_usable_time(changed), scenario.start)

@@ -18,7 +18,7 @@ from lighttime.plan.csv_text import escape_formula
 from lighttime.plan.document import UNITS, get_field_schemas, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import stage_output
-from lighttime.plan.model import Endpoint, Flow, Plan, Policy
+from lighttime.plan.model import UNSTATED, Endpoint, Flow, Plan, Policy
 from lighttime.plan.overrides import WILDCARD
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import list_hop_names
@@ -26,10 +26,13 @@ from lighttime.plan.toml_file import format_toml
 from lighttime.plan.units import format_duration
 from lighttime.scenario import schema
 from lighttime.scenario.backlog_table import tabulate_backlog
-from lighttime.scenario.contact_list import list_table_contacts
+from lighttime.scenario.contact_list import ContactList, list_table_contacts
+from lighttime.scenario.branches import get_base_scenario
+from lighttime.scenario.change_files import shift_table
+from lighttime.scenario.change_types import NewContact
 from lighttime.scenario.faults import CHANGE_KEYS, list_affected_links
 from lighttime.scenario.formats.csv_plan import format_csv
-from lighttime.scenario.formats.times import format_decimal, format_timestamp
+from lighttime.scenario.formats.times import format_decimal, format_timestamp, shift_times
 from lighttime.scenario.later_start import restore_start
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.nodes import format_endpoint_uri, format_ipn_uri
@@ -167,8 +170,35 @@ def _select_written_settings(scenario: Scenario) -> Settings:
     return msgspec.structs.replace(settings, flows=flows, hops=hops)
 
 
+def _format_branch(scenario: Scenario) -> tuple[schema.BranchTable | None, dict[str, str]]:
+    """Return the `[branch]` table of `scenario`, and the text of the files that it names."""
+    if (branch := scenario.branch) is None:
+        return None, {}
+    plan, start, change, files = scenario.plan, scenario.start, branch.change, {}
+    if change.new_contacts:
+        arrays = map(np.array, zip(*change.new_contacts, strict=True))
+        columns: dict[str, Any] = dict(zip(NewContact._fields, arrays, strict=True))
+        if (columns["acquisition_time"] == UNSTATED).all():
+            del columns["acquisition_time"]
+        names, lines = [node.name for node in plan.nodes], np.zeros_like(columns["start"])
+        contacts = ContactList(names, plan.link_types, line=lines, **columns)
+        files[schema.ADDED_CONTACTS_FILE_NAME] = format_csv(shift_times(contacts, start))
+    table = schema.BranchTable(
+        at=branch.time + start,
+        past_seed=branch.past_seed,
+        add_contacts=next(iter(files), None),
+        settings=list(change.assignments),
+        cancel=[shift_table(item, start) for item in change.cancellations],
+        faults=[shift_table(item, start) for item in change.faults],
+        products=list(change.products),
+    )
+    return table, files
+
+
 def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
     """Return the text of each file of `scenario`, by file name."""
+    branch_table, branch_files = _format_branch(scenario)
+    scenario = get_base_scenario(scenario)
     start, cut_plan = scenario.start, scenario.plan
     scenario = restore_schedule(restore_start(scenario))
     plan, names = scenario.plan, schema.CCSDS_FILES
@@ -228,7 +258,9 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         settings=_select_written_settings(scenario),
         faults=_build_fault_tables(scenario),
         plan_updates=updates,
+        branch=branch_table,
     )
+    files |= branch_files
     return files | {schema.SCENARIO_FILE_NAME: format_toml(table, comments, header, defaults=False)}
 
 

@@ -1,0 +1,89 @@
+"""The random input of a scenario with a branch: one seed before its time, another after it.
+
+Every draw refers to the passes and links of the scenario without the change, so that all changes
+get the same damage and losses wherever they keep a contact.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from lighttime.plan.model import ContactTable, IntArray
+from lighttime.scenario.branches import get_base_scenario
+from lighttime.scenario.change_types import Branch
+from lighttime.scenario.contact_list import compute_link_keys
+from lighttime.scenario.damage import draw_damage, remove_damage, sample_crashes
+from lighttime.scenario.intervals import (
+    find_passes,
+    overlay_contacts,
+    select_rows,
+    splice_contacts,
+    subtract_contacts,
+)
+from lighttime.scenario.model import MAX_SEED, Scenario
+from lighttime.scenario.revisions import merge_revisions
+from lighttime.scenario.run_config import Crash
+
+_MAX_DRAW_COUNT: Final = 16  # per pass in progress; it stays intact after that many contradictions
+_SEED_STRIDE: Final = 0x9E3779B97F4A7C15
+
+
+def _draw_branch_damage(scenario: Scenario, seed: int, times: IntArray) -> ContactTable:
+    """Return the damage of `seed`, on the condition that none starts before its link's `times`."""
+    base, model = get_base_scenario(scenario).plan.get_scheduled_plan(), scenario.error_model
+    added = subtract_contacts(scenario.plan.get_scheduled_plan().contacts, base.contacts)
+    passes = find_passes(base.contacts)
+    damage = select_rows(passes, np.arange(0))
+    if len(added.start):
+        damage = draw_damage(base, find_passes(added), model, seed)
+    for index in range(_MAX_DRAW_COUNT):
+        drawn = draw_damage(base, passes, model, (seed + index * _SEED_STRIDE) & MAX_SEED)
+        is_past = drawn.start < times[drawn.link]
+        damage = overlay_contacts(damage, select_rows(drawn, np.flatnonzero(~is_past)))
+        is_open = (passes.start < times[passes.link]) & (passes.end > times[passes.link])
+        is_redrawn = np.zeros(len(times), np.bool_)  # by link
+        open_starts = np.full(len(times), np.iinfo(np.int64).max)
+        open_starts[passes.link[is_open]] = passes.start[is_open]
+        is_redrawn[drawn.link[is_past & (drawn.start >= open_starts[drawn.link])]] = True
+        passes = select_rows(passes, np.flatnonzero(is_open & is_redrawn[passes.link]))
+        if not len(passes.start):
+            break
+    return damage
+
+
+def sample_branch_contacts(scenario: Scenario, branch: Branch, seed: int) -> ContactTable:
+    """Return the actual contacts before faults. An outage in progress lasts as in the past."""
+    plan, times = scenario.plan, branch.link_times.copy()
+    if not scenario.error_model.has_outages:
+        return scenario.actual or plan.contacts
+    past = scenario.actual or remove_damage(
+        plan, _draw_branch_damage(scenario, branch.past_seed, np.zeros_like(times))
+    )
+    if seed == branch.past_seed:
+        return past
+    outages = find_passes(subtract_contacts(branch.contacts, past))
+    is_open = (outages.start < branch.time) & (outages.end > times[outages.link])
+    times[outages.link[is_open]] = outages.end[is_open]
+    future = remove_damage(plan, _draw_branch_damage(scenario, seed, times))
+    return splice_contacts(past, future, times) if branch.time else future
+
+
+def sample_branch_crashes(scenario: Scenario, seed: int) -> list[Crash]:
+    """Return the crashes that the error model draws."""
+    plan, model, branch = scenario.plan, scenario.error_model, scenario.branch
+    crashes = sample_crashes(plan, model, seed)
+    if branch is None:
+        return crashes
+    past = sample_crashes(plan, model, branch.past_seed)
+    return [item for item in past if item.time < branch.time] + [
+        item for item in crashes if item.time >= branch.time
+    ]
+
+
+def number_loss_links(base: Scenario) -> IntArray:
+    """Return `ResolvedBranch.loss_links`. A link that `base` never plans gets its sort key."""
+    plan = base.plan
+    tables = merge_revisions(plan, base.revisions).contacts, plan.get_scheduled_plan().contacts
+    is_planned = np.any([np.diff(table.offsets) > 0 for table in tables], axis=0)
+    keys = compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
+    return np.where(is_planned, is_planned.cumsum() - 1, keys)

@@ -1,0 +1,347 @@
+"""Applies a change from its plan time on, so that the time before it stays the same.
+
+journal/whatif.md has the reasons for this design.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
+from functools import partial
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+from msgspec import structs
+
+from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
+from lighttime.plan.cursor import compute_airtime
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import UNSTATED, ContactTable, IntArray, Plan
+from lighttime.plan.settings import Settings
+from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
+from lighttime.scenario.antennas import find_wired_links
+from lighttime.scenario.change_types import Branch, Change, NewContact
+from lighttime.scenario.contact_list import compute_link_keys
+from lighttime.scenario.damage import apply_fault
+from lighttime.scenario.faults import build_fault, find_links, list_affected_links
+from lighttime.scenario.formats.times import describe_plan_time
+from lighttime.scenario.intervals import (
+    clip_to_windows,
+    find_passes,
+    overlay_contacts,
+    subtract_contacts,
+)
+from lighttime.scenario.later_start import drop_superseded_revisions
+from lighttime.scenario.model import LinkFault, Scenario
+from lighttime.scenario.products import change_products, check_product_rule
+from lighttime.scenario.revisions import merge_revisions
+from lighttime.scenario.run_config import Crash, PlanRevision
+from lighttime.scenario.schema import CancellationTable, FaultTable
+from lighttime.scenario.usable_time import change_schedule, restore_schedule
+
+# The settings that a running node can adopt, by key or table. The others fix its storage, the
+# format of its data or the physics of the run.
+_MUTABLE_SETTINGS: Final = (
+    "routing", "timers", "hops", "ltp.block_size", "ltp.checkpoint_interval", "ltp.max_retries",
+    "ltp.max_sessions",
+)  # fmt: skip
+_MAX_CRASH_DELAY: Final = SECOND
+_TIMED_FIELDS: Final = ("assignments", "cancellations", "new_contacts", "faults", "products")
+
+
+def _flatten_settings(value: object, key: str = "") -> Iterator[tuple[str, object]]:
+    if not isinstance(value, dict):
+        yield key.removeprefix("."), value
+        return
+    for name, item in value.items():
+        yield from _flatten_settings(item, f"{key}.{name}")
+
+
+def list_immutable_keys(before: Settings, after: Settings) -> list[str]:
+    """Return the keys that differ, and that cannot change during a run."""
+    old, new = (dict(_flatten_settings(msgspec.to_builtins(item))) for item in (before, after))
+    return [
+        key
+        for key in old | new
+        if old.get(key) != new.get(key)
+        and not (key in _MUTABLE_SETTINGS or key.partition(".")[0] in _MUTABLE_SETTINGS)
+    ]
+
+
+def describe_immutable_key(key: str) -> str:
+    return f"{key} cannot change during a run; set it in the scenario, or compare it with --at 0"
+
+
+def get_base_scenario(scenario: Scenario) -> Scenario:
+    """Return `scenario` without its branch and the change of that branch."""
+    if (branch := scenario.branch) is None:
+        return scenario
+    plan = replace(
+        scenario.plan, contacts=branch.contacts, schedule=branch.schedule, flows=branch.flows
+    )
+    inputs = structs.asdict(branch.inputs)
+    return replace(scenario, plan=plan, revisions=branch.revisions, branch=None, **inputs)
+
+
+def _add_links(scenario: Scenario, contacts: Sequence[NewContact]) -> Scenario:
+    """Return `scenario` with an empty link for each link of `contacts` that it lacks."""
+    plan = scenario.plan
+    old_links = np.array([plan.link_source, plan.link_destination, plan.link_type])
+    new_links = np.array([contact[:3] for contact in contacts], np.int64).reshape(-1, 3).T
+    links = np.unique(np.hstack([old_links, new_links]), axis=1)
+    if links.shape == old_links.shape:
+        return scenario
+    old_keys, keys = compute_link_keys(*old_links), compute_link_keys(*links)
+    offset_indexes = np.append(old_keys.searchsorted(keys), len(old_keys))
+    link_map = keys.searchsorted(old_keys)
+
+    def move_table(table: ContactTable) -> ContactTable:
+        return replace(table, offsets=table.offsets[offset_indexes])
+
+    def move_scenario(scheduled: Scenario) -> Scenario:
+        return replace(
+            scheduled,
+            plan=replace(
+                scheduled.plan,
+                link_source=links[0].copy(),
+                link_destination=links[1].copy(),
+                link_type=links[2].copy(),
+                contacts=move_table(scheduled.plan.contacts),
+            ),
+            actual=scheduled.actual and move_table(scheduled.actual),
+            faults=[
+                structs.replace(fault, links=link_map[fault.links].tolist())
+                for fault in scheduled.faults
+            ],
+            revisions=[
+                structs.replace(revision, contacts=move_table(revision.contacts))
+                for revision in scheduled.revisions
+            ],
+        )
+
+    return change_schedule(scenario, move_scenario)
+
+
+def _compute_link_times(scenario: Scenario, time: int) -> IntArray:
+    """Return `Branch.link_times`, for the least rate that each link can have at `time`."""
+    link_times = np.full(len(scenario.plan.link_source), time)
+    tables = [scenario.plan.contacts, *filter(None, [scenario.actual])]
+    tables += [apply_fault(tables[0], fault) for fault in scenario.faults if fault.rate]
+    size = scenario.settings.ltp.segment_size + MAX_HEADER_SIZE
+    for table in tables:
+        for row in np.flatnonzero((table.start < time) & (time <= table.end)).tolist():
+            airtime = -(-compute_airtime(size, table.rate.item(row)) // MILLISECOND) * MILLISECOND
+            link_times[table.link[row]] = max(link_times[table.link[row]], time + airtime)
+    return link_times
+
+
+def _require_future(plan: Plan, start: int, time: int) -> None:
+    if start < time:
+        raise InputError(
+            f"this changes the past: it starts at {describe_plan_time(plan, start)}, before "
+            f"{describe_plan_time(plan, time)}"
+        )
+
+
+def resolve_cancellation(scenario: Scenario, table: CancellationTable, time: int) -> LinkFault:
+    """Return the time that `table` removes from the schedule. It starts at `time` by default."""
+    plan, start = scenario.plan, time if table.start is None else table.start
+    _require_future(plan, start, time)
+    if table.end is not None and table.end <= start:
+        raise InputError("a cancellation must end after it starts")
+    links = find_links(table.link, table.link_type, plan)
+    fault = LinkFault(links, start, table.end or NEVER, outage=True)
+    scheduled = restore_schedule(scenario)
+    if not list_affected_links(fault, merge_revisions(scheduled.plan, scheduled.revisions).contacts):
+        end = f"to {describe_plan_time(plan, table.end)}" if table.end else "on"
+        raise InputError(
+            f"link {table.link!r} has no planned contact from "
+            f"{describe_plan_time(plan, start)} {end}"
+        )
+    return fault
+
+
+def resolve_fault(scenario: Scenario, table: FaultTable, time: int) -> list[LinkFault] | Crash:
+    """Return the effect of `table`. An outage or a change starts at `time` by default."""
+    if table.kind in ("outage", "change") and table.start is None:
+        table = structs.replace(table, start=time)
+    scheduled = restore_schedule(scenario)
+    plan = scheduled.plan
+    contacts = merge_revisions(plan, scheduled.revisions).contacts
+    effect = build_fault(table, plan, find_passes(plan.contacts), contacts)
+    start = effect.time if isinstance(effect, Crash) else min(fault.start for fault in effect)
+    _require_future(plan, start, time)
+    return effect
+
+
+def check_new_contact(plan: Plan, contact: NewContact, time: int) -> None:
+    _require_future(plan, contact.start, time)
+    if contact.start >= plan.end:
+        raise InputError(f"the plan has ended by then, at {describe_plan_time(plan, plan.end)}")
+
+
+def _delay_fault(fault: LinkFault, link_times: IntArray) -> list[LinkFault]:
+    """Return `fault` as faults that start no earlier than `link_times`."""
+    links_by_start: dict[int, list[int]] = {}
+    for link in fault.links:
+        links_by_start.setdefault(max(fault.start, link_times.item(link)), []).append(link)
+    return [
+        structs.replace(fault, links=links, start=start)
+        for start, links in links_by_start.items()
+        if start < fault.end
+    ]
+
+
+def _delay_crash(crash: Crash, plan: Plan, time: int, link_times: IntArray) -> Crash:
+    """Let the node first process the segments that it has received whole before `time`."""
+    is_attached = (plan.link_destination == crash.node) | (plan.link_source == crash.node)
+    earliest = min(int(link_times[is_attached].max(initial=time)), time + _MAX_CRASH_DELAY)
+    delay = max(0, earliest - crash.time)
+    return Crash(crash.node, crash.time + delay, max(0, crash.downtime - delay))
+
+
+def _choose_acquisition_times(plan: Plan, links: IntArray) -> IntArray:
+    """Return the median of each of `links`, or of all scheduled links if it has no contact."""
+    table = plan.contacts
+    times = table.get_acquisition_times(0)
+    scheduled_times = times[~np.isin(table.link, find_wired_links(plan))]
+    samples = (times[table.offsets[link] : table.offsets[link + 1]] for link in links)
+    samples = (np.sort(item if len(item) else scheduled_times) for item in samples)
+    return np.array([item[len(item) // 2] if len(item) else 0 for item in samples], np.int64)
+
+
+def _tabulate_new_contacts(
+    plan: Plan, contacts: Sequence[NewContact], start: int, link_times: IntArray
+) -> ContactTable:
+    """Return `contacts`, later by `start`, within `link_times:plan.end`. They may overlap."""
+    columns: dict[str, Any] = {
+        name: np.array([getattr(item, name) for item in contacts], float if name == "loss" else int)
+        for name in NewContact._fields
+    }
+    link_keys = compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
+    links = link_keys.searchsorted(compute_link_keys(*map(columns.pop, NewContact._fields[:3])))
+    stated = columns["acquisition_time"]
+    times = np.where(stated == UNSTATED, _choose_acquisition_times(plan, links), stated)
+    columns |= {"acquisition_time": times, "burst": np.ones_like(links)}
+    columns["start"] += start
+    columns["end"] += start
+    rows, last_ends = [], dict[int, int]()
+    for row in np.lexsort((columns["start"], links)).tolist():
+        columns["start"][row] = max(columns["start"][row], last_ends.get(links[row], 0))
+        if columns["start"][row] < columns["end"][row]:
+            rows.append(row)
+            last_ends[links[row]] = columns["end"][row]
+    offsets = links[rows].searchsorted(np.arange(len(link_keys) + 1))
+    table = ContactTable(offsets, **{name: column[rows] for name, column in columns.items()})
+    if plan.contacts.acquisition_time is None and not times.any():
+        table = replace(table, acquisition_time=None)
+    ends = np.full_like(link_times, plan.end)
+    return clip_to_windows(table, np.arange(len(offsets)), link_times.clip(max=plan.end), ends)[0]
+
+
+def _revise_knowledge(
+    scenario: Scenario, time: int, edit: Callable[[ContactTable], ContactTable]
+) -> list[PlanRevision]:
+    """Return the revisions with which each node learns `edit` at `time`, and keeps it later."""
+    revisions = scenario.revisions or [PlanRevision(0, None, scenario.plan.contacts)]
+    earlier = [item for item in revisions if item.time < time] or revisions[:1]
+    latest = np.zeros(len(scenario.plan.nodes), np.int64)  # by node: the revision that it knows
+    for index, revision in enumerate(revisions):
+        if revision.time <= time:
+            latest[slice(None) if revision.nodes is None else revision.nodes] = index
+    current = []
+    for index in np.unique(latest[latest < len(earlier)]).tolist():
+        nodes = None if (latest == index).all() else np.flatnonzero(latest == index).tolist()
+        current.append(PlanRevision(time, nodes, revisions[index].contacts))
+    later = current + revisions[len(earlier) :]
+    return earlier + [structs.replace(item, contacts=edit(item.contacts)) for item in later]
+
+
+def _change_contacts(
+    scenario: Scenario, start: int, change: Change, cuts: list[LinkFault], link_times: IntArray
+) -> Scenario:
+    """Edit the scheduled contacts of `scenario`, whose times are later by `start`."""
+    plan = scenario.plan
+    added = _tabulate_new_contacts(plan, change.new_contacts, start, link_times + start)
+
+    def edit_table(table: ContactTable) -> ContactTable:
+        for cut in cuts:
+            end = min(NEVER, cut.end + start)
+            table = apply_fault(table, structs.replace(cut, start=cut.start + start, end=end))
+        return overlay_contacts(table, added) if change.new_contacts else table
+
+    actual = scenario.actual
+    if actual and change.new_contacts:  # a recorded outage remains
+        outages = subtract_contacts(plan.contacts, actual)
+        actual = overlay_contacts(actual, subtract_contacts(added, outages))
+    return replace(
+        scenario,
+        plan=replace(plan, contacts=edit_table(plan.contacts)),
+        actual=actual,
+        revisions=_revise_knowledge(scenario, (change.time or 0) + start, edit_table),
+    )
+
+
+def _build_branch(base: Scenario, change: Change, time: int, past_seed: int) -> Scenario:
+    for contact in change.new_contacts:
+        check_new_contact(base.plan, contact, time)
+    for rule in change.products:
+        check_product_rule(rule, base.plan, time)
+    cuts = [resolve_cancellation(base, table, time) for table in change.cancellations]
+    if (extended := _add_links(base, change.new_contacts)) is not base:
+        old, new = (
+            compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
+            for plan in (base.plan, extended.plan)
+        )
+        cuts = [structs.replace(cut, links=new.searchsorted(old[cut.links]).tolist()) for cut in cuts]
+    scenario = base = extended
+    link_times = _compute_link_times(base, time)
+    if cuts or change.new_contacts or (time and (change.assignments or change.products)):
+        cuts = [part for cut in cuts for part in _delay_fault(cut, link_times)]
+        edit = partial(
+            _change_contacts, start=base.start, change=change, cuts=cuts, link_times=link_times
+        )
+        scenario = change_schedule(base, edit)
+    faults, crashes = [*scenario.faults], [*scenario.crashes]
+    for table in change.faults:
+        if isinstance(effect := resolve_fault(scenario, table, time), Crash):
+            crashes.append(_delay_crash(effect, base.plan, time, link_times))
+        else:
+            faults += [part for fault in effect for part in _delay_fault(fault, link_times)]
+    plan = base.plan
+    return replace(
+        scenario,
+        plan=replace(scenario.plan, flows=change_products(plan.flows, change.products, time)),
+        faults=faults,
+        crashes=crashes,
+        revisions=scenario.revisions if time else drop_superseded_revisions(scenario.revisions),
+        branch=Branch(
+            *(time, past_seed, change, link_times, plan.contacts, plan.schedule),
+            *(base.revisions, plan.flows, base.get_contact_inputs()),
+        ),
+    )
+
+
+def branch_scenario(scenario: Scenario, change: Change, past_seed: int | None = None) -> Scenario:
+    """Apply the timed fields of `change`, and keep the past of `past_seed` for every seed.
+
+    `past_seed` is by default that of the scenario's branch, or else its seed. At plan time 0,
+    `change.assignments` are left to `change_settings`.
+    """
+    time, plan, branch = change.time or 0, scenario.plan, scenario.branch
+    if not 0 <= time < plan.end:
+        raise InputError(f"the plan has ended by then, at {describe_plan_time(plan, plan.end)}")
+    if branch and branch.time != time:
+        raise InputError(
+            f"the scenario already has a [branch] at {describe_plan_time(plan, branch.time)}, "
+            "and can have only one; use that time"
+        )
+    changes = [branch.change, change] if branch else [change]
+    fields: dict[str, Any] = {
+        name: tuple(item for part in changes for item in getattr(part, name))
+        for name in _TIMED_FIELDS
+        if time or name != "assignments"
+    }
+    if past_seed is None:
+        past_seed = branch.past_seed if branch else scenario.seed
+    merged = Change(change.description, time=time, **fields)
+    return _build_branch(get_base_scenario(scenario), merged, time, past_seed)

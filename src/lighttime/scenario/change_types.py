@@ -1,0 +1,102 @@
+"""A change to a scenario as a plain value, and the branch from which a change holds."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from lighttime.plan.model import UNSTATED, ContactTable, Flow, IntArray, Schedule
+from lighttime.plan.settings import Settings
+from lighttime.scenario.model import ContactInputs
+from lighttime.scenario.relaxations import Relaxation
+from lighttime.scenario.run_config import Crash, PlanRevision
+from lighttime.scenario.schema import CancellationTable, FaultTable, ProductTable
+
+
+class AddedContact(NamedTuple):
+    """Contact time on `link`, with the values of its planned contact at `template_time`."""
+
+    link: int
+    start: int
+    end: int
+    template_time: int
+
+
+class NewContact(NamedTuple):
+    """A one-way contact with its own values, between node indexes. The plan may lack its link."""
+
+    source: int
+    destination: int
+    link_type: int
+    start: int
+    end: int
+    rate: int
+    delay: int
+    loss: float = 0.0
+    acquisition_time: int = UNSTATED  # by default, that of the link's planned passes
+
+
+class Change(msgspec.Struct, frozen=True):
+    """All times are plan times, which count from `Scenario.start`."""
+
+    description: str
+    assignments: tuple[str, ...] = ()  # "KEY=VALUE", as for `--set`; "KEY=" removes an override
+    group: str = ""  # the changes of one group are alternatives, listed mildest first
+    added_contacts: tuple[AddedContact, ...] = ()
+    kept_counts: tuple[tuple[int, int], ...] = ()  # flows, and how many submissions each keeps
+    load: float = 1
+    lost_pass: tuple[tuple[int, ...], int] | None = None  # its links, and a time within it
+    crash: Crash | None = None
+    details: tuple[str, ...] = ()  # every pass or product, where `description` abridges them
+    is_request: bool = False  # the user gets it as a scenario, even if it changes only settings
+    deferred_rows: tuple[tuple[int, int], ...] = ()  # listed flows, and a row to omit from each
+    parts: tuple["Change", ...] = ()  # the passes or deferrals that it consists of
+    relaxations: tuple[Relaxation, ...] = ()  # faults and limits to remove
+    # `assignments` and the fields below hold from this time, and no node knows of them earlier.
+    # The other edits above are always known from the start. The fields below need a `time`.
+    time: int | None = None
+    cancellations: tuple[CancellationTable, ...] = ()
+    new_contacts: tuple[NewContact, ...] = ()  # added after `cancellations`
+    faults: tuple[FaultTable, ...] = ()
+    products: tuple[ProductTable, ...] = ()  # a later rule overrides an earlier one
+
+    @property
+    def needs_scenario(self) -> bool:
+        """Whether the user gets it as a scenario's files, instead of options of `run`."""
+        return self.is_request or bool(self.added_contacts) or self.time is not None
+
+    @property
+    def affects_plan(self) -> bool:
+        return self.edits_base or self.time is not None
+
+    @property
+    def edits_base(self) -> bool:
+        """Whether it has edits of the plan that nodes know from the start."""
+        edits = self.added_contacts, self.kept_counts, self.deferred_rows, self.relaxations
+        return any((*edits, self.lost_pass, self.crash)) or self.load != 1
+
+
+class Branch(msgspec.Struct, frozen=True, eq=False):
+    """The past that all seeds of a scenario share, and the scenario without `change`.
+
+    The tables are on the links of the changed plan.
+    """
+
+    time: int
+    past_seed: int
+    change: Change
+    # By link: `time`, or later if a segment may be in progress then, which nothing can recall.
+    link_times: IntArray
+    contacts: ContactTable
+    schedule: Schedule | None
+    revisions: list[PlanRevision]
+    flows: list[Flow]
+    inputs: ContactInputs
+
+
+class ResolvedBranch(msgspec.Struct, frozen=True, eq=False):
+    """What the nodes of a run know before and after `source.time`."""
+
+    source: Branch  # its flows are the forecast before that time, resolved like `Plan.flows`
+    radio: ContactTable  # replaces `RunConfig.radio` before that time
+    settings: Settings  # replace `RunConfig.settings` from that time on
+    loss_links: IntArray  # by link: its index for the loss model, which added links do not shift

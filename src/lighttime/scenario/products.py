@@ -1,0 +1,152 @@
+"""The products, or submissions, that a change drops or gives another priority."""
+
+from collections.abc import Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from lighttime.plan.constants import NEVER, PRIORITY_NAMES
+from lighttime.plan.document import describe_unknown_name
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import Flow, IntArray, Plan
+from lighttime.plan.overrides import matches_pattern
+from lighttime.plan.submissions import attach_submissions
+from lighttime.scenario.formats.times import describe_plan_time
+from lighttime.scenario.schema import ProductTable
+
+_DROPPED: Final = -1  # instead of a priority
+
+
+class FlowPart(NamedTuple):
+    """A changed flow. Its sequence number `k` is number `rows[k]` of flow `base_index`."""
+
+    flow: Flow
+    base_index: int
+    rows: range | IntArray
+
+
+def _matches_flow(rule: ProductTable, flow: Flow) -> bool:
+    names = flow.class_name, flow.name
+    return rule.flow is None or any(matches_pattern(rule.flow, name) for name in names)
+
+
+def _list_names(flow: Flow) -> list[str]:
+    """Return the name of each submission, or nothing if `flow` has no names."""
+    if flow.submissions is None or flow.submissions.name_text is None:
+        return []
+    return [*map(flow.get_submission_name, range(flow.count_submissions(NEVER)))]
+
+
+def _match_rows(rule: ProductTable, flow: Flow) -> NDArray[np.bool_]:
+    """Return which rows of the listed `flow` match `rule`."""
+    is_match = np.full(flow.count_submissions(NEVER), _matches_flow(rule, flow))
+    if rule.name is not None and is_match.any():
+        names = _list_names(flow)
+        is_match[:] = [bool(name) and matches_pattern(rule.name, name) for name in names] or False
+    return is_match
+
+
+def _count_past_rows(flow: Flow, time: int) -> int:
+    """Return how many submissions exist before `time`. A backlog is input at plan time 0."""
+    return flow.count_submissions(NEVER if flow.is_backlog else time) if time else 0
+
+
+def count_matches(rule: ProductTable, flows: Sequence[Flow], time: int) -> tuple[int, int]:
+    """Return how many submissions match `rule` before `time`, and how many from then on."""
+    past_count = total_count = 0
+    for flow in flows:
+        first = _count_past_rows(flow, time)
+        if flow.submissions:
+            is_match = _match_rows(rule, flow)
+            past_count += int(is_match[:first].sum())
+            total_count += int(is_match.sum())
+        elif rule.name is None and _matches_flow(rule, flow):
+            past_count += first
+            total_count += flow.count_submissions(NEVER)
+    return past_count, total_count - past_count
+
+
+def check_product_rule(rule: ProductTable, plan: Plan, time: int) -> None:
+    """Raise `InputError` unless `rule` changes a submission of `plan` from `time` on."""
+    if rule.name is None and rule.flow is None:
+        raise InputError("a product needs the key 'name' or 'flow'")
+    if (rule.priority is None) != rule.drop:
+        raise InputError("a product needs either `priority` or `drop = true`")
+    flows = [flow for flow in plan.flows if _matches_flow(rule, flow)]
+    if rule.flow is not None and not flows:
+        class_names = dict.fromkeys(flow.class_name for flow in plan.flows)
+        raise InputError(describe_unknown_name("flow", rule.flow, class_names))
+    past_count, future_count = count_matches(rule, flows, time)
+    if rule.name is not None and not past_count + future_count:
+        names = dict.fromkeys(name for flow in flows for name in _list_names(flow) if name)
+        hint = "" if names else "; only a submissions list has names, so select by `flow`"
+        raise InputError(describe_unknown_name("product", rule.name, names) + hint)
+    if not future_count:
+        raise InputError(
+            f"this changes the past: {rule.name or rule.flow!r} has no product that is created "
+            f"from {describe_plan_time(plan, time)} on"
+        )
+
+
+def _select_listed_rows(flow: Flow, rows: IntArray) -> Flow:
+    assert flow.submissions
+    if not len(rows):
+        return structs.replace(flow, original_source=None).select_period(0, 0)
+    selected = attach_submissions(flow, flow.submissions.select_rows(rows))
+    return structs.replace(selected, start=0) if flow.is_backlog else selected
+
+
+def _split_flow(
+    flow: Flow, rules: Sequence[ProductTable], time: int
+) -> dict[int, tuple[Flow, range | IntArray]]:
+    """Return the submissions of `flow` by new priority. That of `flow` is always present."""
+    first, count = _count_past_rows(flow, time), flow.count_submissions(NEVER)
+    rules = [
+        rule
+        for rule in rules
+        if _matches_flow(rule, flow) and (flow.submissions or rule.name is None)
+    ]
+    values = [PRIORITY_NAMES.index(rule.priority) if rule.priority else _DROPPED for rule in rules]
+    if not rules or first == count or (not flow.submissions and values[-1] == flow.priority):
+        return {flow.priority: (flow, range(count))}
+    if not flow.submissions:
+        return {
+            flow.priority: (flow.select_period(0, time), range(first)),
+            values[-1]: (flow.select_period(time, NEVER), range(first, count)),
+        }
+    priorities = np.full(count, flow.priority)
+    for rule, value in zip(rules, values, strict=True):
+        priorities[first:][_match_rows(rule, flow)[first:]] = value
+    if (priorities == flow.priority).all():
+        return {flow.priority: (flow, range(count))}
+    return {
+        value: (_select_listed_rows(flow, rows := np.flatnonzero(priorities == value)), rows)
+        for value in sorted({flow.priority, *priorities.tolist()})
+    }
+
+
+def split_flows(flows: Sequence[Flow], rules: Sequence[ProductTable], time: int) -> list[FlowPart]:
+    """Apply `rules` to the submissions from `time` on.
+
+    Each of `flows` keeps its index, and its sequence numbers before `time`. The submissions with
+    another priority form further flows of the same class.
+    """
+    kept_parts, moved_parts = [], []
+    for index, flow in enumerate(flows):
+        for priority, (part, rows) in _split_flow(flow, rules, time).items():
+            if priority == flow.priority:
+                kept_parts.append(FlowPart(part, index, rows))
+            elif priority != _DROPPED:
+                name = f"{flow.name} (as {PRIORITY_NAMES[priority]})"
+                part = structs.replace(
+                    part, name=name, shared_class=flow.class_name, priority=priority
+                )
+                moved_parts.append(FlowPart(part, index, rows))
+    return kept_parts + moved_parts
+
+
+def change_products(flows: list[Flow], rules: Sequence[ProductTable], time: int) -> list[Flow]:
+    """Return the flows of `split_flows`."""
+    return [part.flow for part in split_flows(flows, rules, time)] if rules else flows
