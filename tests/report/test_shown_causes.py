@@ -1,16 +1,18 @@
 """A cause is stated only if a bound, the ledger or a replay shows it."""
 
+import os
 from dataclasses import replace
+from random import Random
 
 import pytest
 
-from lighttime.analysis.explain import candidates, replays
+from lighttime.analysis.explain import attribution, candidates, replays
 from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.explain.failure import Failure
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.plan.constants import BULK, EXPEDITED
-from lighttime.replay.simulation import ReplayLimits
+from lighttime.replay import runner, samples
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from verification import shown_causes
@@ -45,12 +47,30 @@ def test_downtime_is_a_fact_without_a_replay_and_a_cause_with_one(tmp_path):
     assert cause.evidence[-1] == expected
 
 
-def test_causes_are_replayed_again_only_for_a_larger_budget(tmp_path, monkeypatch):
+def test_search_continues_from_its_logged_replays_only_for_a_larger_budget(tmp_path, monkeypatch):
     run = create_relay_run(tmp_path, faults=[make_fault("r", "b", 300, 400)])
-    expected = find_only_cause(run)
-    monkeypatch.setattr(replays, "build_run_config", None)
-    assert find_only_cause(FinishedRun(tmp_path), 300) == expected
+    with monkeypatch.context() as patch:
+        patch.setattr(replays, "_MAX_REPLAY_COUNT", 2)
+        assert (partial := find_only_cause(run)).title.endswith("(not tested alone)")
+    assert find_only_cause(FinishedRun(tmp_path), 300) == partial
+    expected = find_only_cause(FinishedRun(tmp_path), 700)
+    assert "jointly with" in expected.title
+    monkeypatch.setattr(samples, "build_run_config", None)
+    assert find_only_cause(FinishedRun(tmp_path), 800) == expected
+    (tmp_path / "replays" / "trials.jsonl").unlink()
     assert "a replay failed" in find_only_cause(FinishedRun(tmp_path), 900).evidence[0]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_parallel_search_states_the_same_causes(tmp_path, monkeypatch, seed):
+    scenario = shown_causes.make_random_pass_scenario(Random(seed))
+    run_config = samples.build_run_config(scenario, payload_mode="virtual")
+    expected = list_findings(create_run(tmp_path / "inline", run_config), 9, 600)
+    assert any(finding.attribution for finding in expected)
+    monkeypatch.setattr(attribution, "_MAX_INLINE_SECONDS", 0)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(4))
+    findings = list_findings(create_run(tmp_path / "parallel", run_config), 9, 600)
+    assert [item.advice for item in findings] == [item.advice for item in expected]
 
 
 def test_explanation_without_a_cause_has_no_cause_heading(tmp_path):
@@ -147,15 +167,15 @@ def test_bound_is_not_computed_after_the_budget_has_ended(tmp_path, monkeypatch)
 def test_failed_replay_leaves_facts(tmp_path, monkeypatch, problem, reason):
     run = create_relay_run(tmp_path)
 
-    def build_run_config(scenario, build=replays.build_run_config, **options):
+    def build_run_config(scenario, build=samples.build_run_config, **options):
         if problem == "error":
             raise ImportError("the plugin is not installed")
         return build(replace(scenario, crashes=[]), **options)
 
     if problem == "timeout":
-        monkeypatch.setattr(replays, "ReplayLimits", lambda seconds: ReplayLimits(-1))
+        monkeypatch.setattr(runner, "MAX_TIMEOUT", -1)
     else:
-        monkeypatch.setattr(replays, "build_run_config", build_run_config)
+        monkeypatch.setattr(samples, "build_run_config", build_run_config)
     facts = find_only_cause(run)
     assert facts.title.startswith("Facts only")
     assert reason in facts.evidence[0]

@@ -22,8 +22,7 @@ BudgetOption = Annotated[
 ]
 DEFAULT_BUDGET: Final = "2m"
 FAULT_BUDGET_SHARE: Final = 0.5  # at most, for the replays that find the causes
-_CACHE_NAME: Final = "remedies.json"
-_MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
+_CONCLUSION_NAME: Final = "remedies.json"
 
 
 def parse_budget(text: str) -> float:
@@ -32,6 +31,7 @@ def parse_budget(text: str) -> float:
 
 def _replay_changes(run: "FinishedRun", seconds: float) -> "RemedyReport":
     from lighttime.analysis.metrics.recorded_outcome import measure_run
+    from lighttime.analysis.run_replays import create_trial_directory
     from lighttime.tuner.remedies.replay import list_candidate_changes, try_remedies
 
     typer.echo(
@@ -41,7 +41,13 @@ def _replay_changes(run: "FinishedRun", seconds: float) -> "RemedyReport":
     outcome = measure_run(run)
     candidates = list_candidate_changes(run.run_config, outcome)
     seconds = max(0, deadline - time.monotonic())
-    report = try_remedies(run.run_config, candidates, seconds, measure_baseline=lambda: outcome)
+    report = try_remedies(
+        run.run_config,
+        candidates,
+        seconds,
+        directory=create_trial_directory(run),
+        measure_baseline=lambda: outcome,
+    )
     if report.error:
         typer.echo(f"warning: a replay failed with {report.error}", err=True)
     return report
@@ -93,15 +99,15 @@ def _save_advice(run: "FinishedRun", report: "RemedyReport") -> "RemedyReport":
 def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
     """Replay the candidate changes for `run`, if it has any. Its directory caches the result."""
     from lighttime.analysis.explain.remedies import is_improvable
-    from lighttime.analysis.result_cache import ResultCache
+    from lighttime.analysis.run_replays import SavedConclusion, compute_min_replay_seconds
     from lighttime.scenario.changes import RemedyReport
 
     if not is_improvable(run):
         return None
-    cache = ResultCache(run, _CACHE_NAME, RemedyReport)
-    if (report := cache.read_result(seconds)) and (report.baseline or not report.attempts):
+    conclusion = SavedConclusion(run, _CONCLUSION_NAME, RemedyReport)
+    if (report := conclusion.read_result(seconds)) and (report.baseline or not report.attempts):
         return _save_advice(run, report)
-    if run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
+    if compute_min_replay_seconds(run) > seconds:
         return RemedyReport(None, None, [])
 
     from lighttime.analysis.explain.attribution import attribute_misses
@@ -109,5 +115,5 @@ def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
     spent_seconds = attribute_misses(run, FAULT_BUDGET_SHARE * seconds).seconds
     report = _replay_changes(run, max(0, seconds - spent_seconds))
     if not report.error:
-        cache.write_result(seconds, report)
+        conclusion.write_result(seconds, report)
     return _save_advice(run, report)

@@ -66,12 +66,12 @@ class Change(msgspec.Struct, frozen=True):
 
     @property
     def affects_plan(self) -> bool:
-        return self.edits_base or self.time is not None
+        return self.edits_base or bool(self.relaxations) or self.time is not None
 
     @property
     def edits_base(self) -> bool:
         """Whether it has edits of the plan that nodes know from the start."""
-        edits = self.added_contacts, self.kept_counts, self.deferred_rows, self.relaxations
+        edits = self.added_contacts, self.kept_counts, self.deferred_rows
         return any((*edits, self.lost_pass, self.crash)) or self.load != 1
 
 

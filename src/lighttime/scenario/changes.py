@@ -172,6 +172,7 @@ def _add_contacts(scenario: Scenario, contacts: list[AddedContact]) -> Scenario:
 
 def change_scenario(scenario: Scenario, change: Change) -> Scenario:
     """Apply all of `change` except the assignments that `change_settings` applies."""
+    scenario = relax_scenario(scenario, change.relaxations)
     if change.edits_base:
         branch, scenario = scenario.branch, _edit_base(get_base_scenario(scenario), change)
         if branch:
@@ -180,7 +181,6 @@ def change_scenario(scenario: Scenario, change: Change) -> Scenario:
 
 
 def _edit_base(scenario: Scenario, change: Change) -> Scenario:
-    scenario = relax_scenario(scenario, change.relaxations)
     if change.added_contacts:
         contacts = [
             AddedContact(link, *(time + scenario.start for time in times))

@@ -10,6 +10,7 @@ from typing import Final
 
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.run_replays import compute_min_replay_seconds, create_trial_directory
 from lighttime.replay import ranking
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
@@ -22,7 +23,6 @@ from lighttime.scenario.model import MAX_SEED
 from lighttime.scenario.rebuild import rebuild_scenario
 
 SEED_COUNT: Final = 12
-_MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
 _MIN_RECORDS_PER_SECOND: Final = 20_000  # replays that end in time at this rate are not timed
 _TIMING_SHARE: Final = 0.1  # of the time for a batch of replays
 
@@ -56,7 +56,7 @@ class _Replayer:
         """Return, for each of `changes`, the outcomes of the first seeds; none if too few ended."""
         round_count = -(-self._min_sample_count // len(os.sched_getaffinity(0)))
         record_count = round_count * run.summary.record_count
-        if record_count > seconds * _MAX_RECORDS_PER_SECOND:
+        if round_count * compute_min_replay_seconds(run) > seconds:
             return [[] for _ in changes]
         deadline, model = time.monotonic() + seconds, SampleModel(rebuild_scenario(run.run_config))
         batches = [list_trials(run.run_config.settings, self._samples, item) for item in changes]
@@ -64,7 +64,8 @@ class _Replayer:
             replay_seconds = self._forecast_seconds(model, batches[0][0], _TIMING_SHARE * seconds)
             if time.monotonic() + round_count * replay_seconds > deadline:
                 return [[] for _ in changes]
-        with open_runner(model, None, Observer(), executor=self._executor) as runner:
+        directory = create_trial_directory(run)
+        with open_runner(model, directory, Observer(), executor=self._executor) as runner:
             runner.deadline = deadline
             with contextlib.suppress(OutOfTimeError):
                 runner.run_trials("Replaying", [trial for batch in batches for trial in batch])

@@ -2,38 +2,53 @@
 
 Candidates are undone cumulatively, a stage at a time. A stage that recovers anything is bisected
 down to single locations, and each of those is then tested without the others. When the budget ends,
-every result so far still has its replays (journal/shown-causes.md).
+every result so far still has its replays (journal/shown-causes.md). The search is sequential, and
+idle workers run the replays that it will probably need (journal/replay-service.md).
 """
 
 import contextlib
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field, replace
-from functools import lru_cache
-from itertools import chain, filterfalse, groupby, pairwise
+from functools import lru_cache, partial
+from itertools import chain, filterfalse, islice, pairwise
 from typing import Final
 
 import numpy as np
 
 from lighttime.analysis.explain.candidates import Candidates, Mode, Stage
-from lighttime.analysis.explain.counterfactuals import Undo
+from lighttime.analysis.explain.counterfactuals import Undo, Undos, build_run_model, group_locations
 from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.failure import Failure
-from lighttime.analysis.explain.replays import MissedTotals, Replayer, ReplayResult
+from lighttime.analysis.explain.predictions import (
+    choose_split,
+    interleave_iterables,
+    list_halves,
+    predict_bisection,
+    predict_narrowing,
+    predict_reductions,
+    predict_stages,
+)
+from lighttime.analysis.explain.replays import MissedTotals, Replayer, ReplayError, ReplayResult
 from lighttime.analysis.explain.undelivered import find_missed, select_submissions
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.result_cache import ResultCache
+from lighttime.analysis.run_replays import (
+    SavedConclusion,
+    compute_min_replay_seconds,
+    create_trial_directory,
+)
 from lighttime.analysis.tables import BoolArray, Table
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
+from lighttime.replay.runner import InlineExecutor, Observer, open_runner
 from lighttime.solvers.capacity import CapacityBound
 
 DEFAULT_REPLAY_SECONDS: Final = 60
-_CACHE_NAME: Final = "causes.json"
-_MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
+_CONCLUSION_NAME: Final = "causes.json"
+_MAX_INLINE_SECONDS: Final = 0.02  # of `compute_min_replay_seconds`; starting workers takes 1 s
 _MAX_SUBMISSION_COUNT: Final = 5_000_000  # each takes about 100 B during a replay
-_MIN_REPLAY_COUNT: Final = 32  # at that speed; a run is slow if the budget has room for fewer
+_MIN_REPLAY_COUNT: Final = 32  # a run is slow if the budget cannot have room for that many
 _MAX_CHOICE_COUNT: Final = 3
 _MAX_NARROWING_FAILURE_COUNT: Final = 12  # per cause
 _NOT_REPRODUCED: Final = (
@@ -43,8 +58,15 @@ _NOT_REPRODUCED: Final = (
 # The bound ignores headers and repairs. Routing is tested before capacity unless the bound, less
 # this share, explains the remaining misses.
 _OVERHEAD_SHARE: Final = 0.05
-
-Undos = tuple[Undo, ...]
+_EARLY_STAGES: Final[tuple[Callable[[Candidates], Stage], ...]] = (
+    Candidates.list_storm_timers,
+    Candidates.list_full_receivers,
+    Candidates.list_faults,
+    partial(Candidates.list_plan_changes, failure=Failure.OUTDATED_PLAN),
+    partial(Candidates.list_plan_changes, failure=Failure.PLAN_UPDATE),
+    Candidates.list_full_sources,
+    Candidates.list_changed_settings,
+)
 
 
 @dataclass(frozen=True)
@@ -73,10 +95,6 @@ class ReplayCauses:
     bound: CapacityBound | None = None  # with unlimited storage and no faults, if it was needed
     is_reproduced: bool = False  # a replay without changes missed the same submissions as the run
     seconds: float = 0  # of wall time
-
-
-def _group_locations(undos: list[Undo] | Undos) -> list[Undos]:
-    return [tuple(group) for _, group in groupby(undos, lambda undo: undo.location)]
 
 
 @dataclass
@@ -110,6 +128,10 @@ class _Search:
         self._context: Undos = ()
         self._is_unattributed = is_open
         self._steps: list[_Step] = []
+        # For predictions only: the stage under test and the later ones, as far as they are known.
+        self._stage = Stage(Mode.REMOVAL, [])
+        self._next_stages = deque([*_EARLY_STAGES, Candidates.list_routing_choices])
+        self._predicted_stages: dict[object, Stage] = {}
         self.attributions: list[Attribution] = []
         self.bound: CapacityBound | None = None
 
@@ -157,7 +179,7 @@ class _Search:
         return int(self._replayer.sizes[self._is_unattributed].sum())
 
     def _add_series(self, undos: list[Undo]) -> None:
-        locations, replay = _group_locations(undos), self._replayer.replay_undos
+        locations, replay = group_locations(undos), self._replayer.replay_undos
         results = {0: replay(self._context), len(locations): replay([*self._context, *undos])}
         self._series.append(_Series(self._context, locations, results))
         self._context += tuple(undos)
@@ -199,19 +221,17 @@ class _Search:
     def _list_stages(self) -> Iterator[Stage]:
         """Yield the stages. The caller asks for one only while submissions have no cause."""
         get_candidates, replayer = self._get_candidates, self._replayer
-        yield get_candidates().list_storm_timers()
-        yield get_candidates().list_full_receivers()
-        yield get_candidates().list_faults()
-        yield get_candidates().list_plan_changes(Failure.OUTDATED_PLAN)
-        yield get_candidates().list_plan_changes(Failure.PLAN_UPDATE)
-        yield get_candidates().list_full_sources()
-        yield get_candidates().list_changed_settings()
+        for _ in _EARLY_STAGES:
+            yield self._next_stages.popleft()(get_candidates())
         replayer.check_budget()  # the bound cannot be interrupted, and only replays use it
         counts_lateness = bool(replayer.is_late[self._is_unattributed].any())
         self.bound = bound = get_candidates().compute_link_bound([*self._context], counts_lateness)
         is_overloaded = bound.max_load < 1 and bound.deliverable_bytes < bound.offered_bytes
         excess = bound.offered_bytes - (1 - _OVERHEAD_SHARE) * bound.deliverable_bytes
         excess -= replayer.sizes[~self._is_open].sum()
+        self._next_stages = deque([Candidates.list_storage_limits])
+        if is_overloaded:
+            self._next_stages.append(partial(Candidates.list_capacity_limits, bound=bound))
         plain_context = self._context
         if not is_overloaded or excess < self._count_open_bytes():
             for _ in range(_MAX_CHOICE_COUNT):
@@ -220,12 +240,37 @@ class _Search:
                 if context == self._context:
                     break
         self._context = plain_context  # a choice that suits scarce resources can waste more of them
-        yield get_candidates().list_storage_limits()
-        if is_overloaded:
-            yield get_candidates().list_capacity_limits(bound)
+        while self._next_stages:
+            yield self._next_stages.popleft()(get_candidates())
+
+    def _list_predicted_stages(self) -> Iterator[Stage]:
+        """Later stages have the first candidates, because each new set reads the ledger again."""
+        yield self._stage
+        for list_stage in self._next_stages if self._count_open_bytes() else ():
+            if list_stage not in self._predicted_stages:
+                self._predicted_stages[list_stage] = list_stage(self._get_candidates())
+            yield self._predicted_stages[list_stage]
+
+    def _predict_search(self) -> Iterator[Undos]:
+        yield ()
+        bisections = (
+            predict_bisection(step.series.context, step.series.locations, step.start, step.end)
+            for step in sorted(self._steps, key=lambda step: -step.attribution.size)
+        )
+        stages = predict_stages(self._context, self._list_predicted_stages())
+        yield from interleave_iterables([stages, *bisections])
+        yield from self._predict_reductions()
+
+    def _predict_reductions(self, first: Iterable[Undos] = ()) -> Iterator[Undos]:
+        yield ()
+        items = [item for item in self.attributions if item.location_count == 1]
+        yield from (item.undos for item in items)
+        reductions = (predict_reductions(item.context, item.undos) for item in items)
+        yield from interleave_iterables([first, *reductions])
 
     def find_causes(self) -> None:
         """Always continue with the most bytes: those of no stage yet, or of an unsplit step."""
+        self._replayer.predict_undos = self._predict_search
         stages = self._list_stages()
         has_stages = True
         while True:
@@ -236,10 +281,12 @@ class _Search:
             if has_stages and self._count_open_bytes() > (step.attribution.size if step else 0):
                 has_stages = (stage := next(stages, None)) is not None
                 if stage is not None:
+                    self._stage = stage
                     self._test_stage(stage)
+                    self._stage = Stage(Mode.REMOVAL, [])
             elif step:
                 series = step.series
-                point = (step.start + step.end) // 2 if step.start else 1  # the first is likeliest
+                point = choose_split(step.start, step.end)
                 undos = series.context + series.list_undos(0, point)
                 series.results[point] = self._replayer.replay_undos(undos)
                 self._attribute_gains()
@@ -270,7 +317,11 @@ class _Search:
         pending = deque([sorted(self.attributions[index].undos, key=lambda undo: undo.start)])
         failure_count = 0
         while pending and failure_count < _MAX_NARROWING_FAILURE_COUNT:
-            item, dropped = self.attributions[index], pending.popleft()
+            item = self.attributions[index]
+            parts = islice(list_halves(list(pending)), _MAX_NARROWING_FAILURE_COUNT - failure_count)
+            first = [*predict_narrowing(item.context, item.undos, parts)]
+            self._replayer.predict_undos = partial(self._predict_reductions, first)
+            dropped = pending.popleft()
             if undos := tuple(filterfalse({*dropped}.__contains__, item.undos)):
                 if self._try_attribution(index, replace(item, undos=undos, solo_size=None)):
                     continue
@@ -294,6 +345,7 @@ class _Search:
             self.attributions[index] = replace(item, solo_size=self._measure_step(solo))
 
     def reduce_causes(self) -> None:
+        self._replayer.predict_undos = self._predict_reductions
         for index in range(len(self.attributions)):
             self._test_alone(index)
         for index in range(len(self.attributions)):
@@ -301,7 +353,7 @@ class _Search:
             self._test_alone(index)
         for index, item in enumerate(self.attributions):
             if item.context:
-                self._drop_context(index, _group_locations(item.context))
+                self._drop_context(index, group_locations(item.context))
 
     def list_attributions(self) -> Iterator[Attribution]:
         """Yield the causes with their `totals`, which need no further replay."""
@@ -320,9 +372,28 @@ def _find_limitation(run: FinishedRun, seconds: float) -> str:
         return "--budget is 0"
     if summary.bundles.offered > _MAX_SUBMISSION_COUNT:
         return f"the run has over {_MAX_SUBMISSION_COUNT:,} submissions"
-    if summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
+    if compute_min_replay_seconds(run) > seconds:
         return "the run is too large for --budget"
     return ""
+
+
+def _search_causes(search: _Search, replayer: Replayer, is_checked_last: bool) -> ReplayCauses:
+    is_reproduced, limitation = None, ""
+    try:
+        if is_checked_last or (is_reproduced := replayer.reproduces_run()):
+            search.find_causes()
+            with contextlib.suppress(TimeoutError):
+                if is_reproduced := is_reproduced or replayer.reproduces_run():
+                    search.reduce_causes()
+    except TimeoutError:
+        limitation = "--budget ended first"
+        with contextlib.suppress(TimeoutError):  # an idle worker may have finished that replay
+            is_reproduced = is_reproduced or replayer.reproduces_run()
+    if is_reproduced is False:
+        return ReplayCauses(limitation=_NOT_REPRODUCED)
+    return ReplayCauses(
+        [*search.list_attributions()], limitation, search.bound, bool(is_reproduced)
+    )
 
 
 @lru_cache(maxsize=1)
@@ -336,29 +407,25 @@ def attribute_misses(run: FinishedRun, seconds: float) -> ReplayCauses:
     classifier = FailureClassifier(run)
     if not len(ranges) or not (is_open := ~classifier.find_impossible(ranges)).any():
         return ReplayCauses()
-    cache = ResultCache(run, _CACHE_NAME, ReplayCauses)
-    if causes := cache.read_result(seconds):
+    conclusion = SavedConclusion(run, _CONCLUSION_NAME, ReplayCauses)
+    if causes := conclusion.read_result(seconds):
         return replace(causes, seconds=0)
-    replayer = Replayer(run, ranges, start + seconds - time.monotonic())
-    search = _Search(classifier, ranges, is_open, replayer)
-    # A scenario, settings and seed give one result, so a slow run without clients spends its
-    # budget on changes first.
-    is_slow = run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND / _MIN_REPLAY_COUNT
-    is_checked_last = is_slow and run.run_config.speed is None
-    is_reproduced = None
-    try:
-        if is_checked_last or (is_reproduced := replayer.reproduces_run()):
-            search.find_causes()
-            with contextlib.suppress(TimeoutError):
-                if is_reproduced := is_reproduced or replayer.reproduces_run():
-                    search.reduce_causes()
-    except TimeoutError:
-        limitation = "--budget ended first"
-    except Exception as error:  # a plugin can raise anything
-        return ReplayCauses(limitation=f"a replay failed with {type(error).__name__}: {error}")
-    attributions = [*search.list_attributions()]
-    causes = ReplayCauses(attributions, limitation, search.bound, bool(is_reproduced))
-    if is_reproduced is False:
-        causes = ReplayCauses(limitation=_NOT_REPRODUCED)
-    cache.write_result(seconds, causes)
+    min_seconds = compute_min_replay_seconds(run)
+    job_count, executor = (
+        (1, InlineExecutor()) if min_seconds < _MAX_INLINE_SECONDS else (None, None)
+    )
+    model, directory = build_run_model(run.run_config), create_trial_directory(run)
+    with open_runner(model, directory, Observer(), job_count, executor=executor) as runner:
+        runner.deadline = start + seconds
+        search = _Search(classifier, ranges, is_open, replayer := Replayer(run, ranges, runner))
+        # A scenario, settings and seed give one result, so a run without clients need not wait for
+        # its unchanged replay. One worker runs that last if the run is slow.
+        is_slow = _MIN_REPLAY_COUNT * min_seconds > seconds
+        is_checked_last = (is_slow or runner.worker_count > 1) and run.run_config.speed is None
+        try:
+            causes = _search_causes(search, replayer, is_checked_last)
+        except Exception as error:  # a plugin can raise anything
+            kind = "" if isinstance(error, ReplayError) else f"{type(error).__name__}: "
+            return ReplayCauses(limitation=f"a replay failed with {kind}{error}")
+    conclusion.write_result(seconds, causes)
     return replace(causes, seconds=time.monotonic() - start)

@@ -8,7 +8,7 @@ import numpy as np
 
 from lighttime.analysis.explain.advice import FACTS_PREFIX, Advice, format_bundle
 from lighttime.analysis.explain.attribution import Attribution, ReplayCauses
-from lighttime.analysis.explain.counterfactuals import RATE_FACTOR, STORAGE_FAILURES, Undo
+from lighttime.analysis.explain.counterfactuals import STORAGE_FAILURES, Undo
 from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.facts import (
     describe_downtimes,
@@ -28,6 +28,7 @@ from lighttime.plan.model import ContactTable
 from lighttime.plan.units import describe_duration, describe_size, format_count
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.reachability import list_policies
+from lighttime.scenario.relaxations import RATE_FACTOR
 
 _MAX_LISTED_COUNT: Final = 3
 _MAX_CHANGE_COUNT: Final = 8

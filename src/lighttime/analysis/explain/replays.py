@@ -1,25 +1,31 @@
 """Replays of a run with causes undone, and what each delivers of the run's missed submissions."""
 
+import contextlib
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from lighttime.analysis.explain.counterfactuals import Undo, build_counterfactual
+from lighttime.analysis.explain.counterfactuals import Undo, Undos, build_undo_trial
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.analysis.tables import BoolArray, Table
 from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES
+from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 from lighttime.plan.submissions import SubmissionIndex
-from lighttime.replay.simulation import ReplayLimits, measure_replay
-from lighttime.scenario.resolve import build_run_config
+from lighttime.replay.runner import OutOfTimeError, TrialRunner
+from lighttime.replay.worker import INPUT_ERROR_PREFIX, Trial
 
 # Gains are net within a group: the undelivered, and then the late, submissions of each priority.
 GROUP_COUNT: Final = 2 * len(PRIORITY_NAMES)
-_MAX_REPLAY_COUNT: Final = 100
+_MAX_REPLAY_COUNT: Final = 100  # that the search uses; speculative ones do not count
+
+
+class ReplayError(Exception):
+    """The message is the type and the text of the exception that ended a replay."""
 
 
 class MissedTotals(NamedTuple):
@@ -37,22 +43,28 @@ class ReplayResult(NamedTuple):
 
 
 class Replayer:
-    """The missed submissions are those of `ranges`, which belong to flows, in that order."""
+    """The missed submissions are those of `ranges`, which belong to flows, in that order.
 
-    def __init__(self, run: FinishedRun, ranges: Table, seconds: float) -> None:
-        self._run_config = run.run_config
-        self._end_time = time.monotonic() + seconds
+    The model of `runner` is from `build_run_model`.
+    """
+
+    def __init__(self, run: FinishedRun, ranges: Table, runner: TrialRunner) -> None:
+        self._runner, runner.kills_obsolete_trials = runner, True
         self._duration = 0.0  # of the last replay
+        self._trials: dict[Undos, Trial] = {}
+        self._next_trials: list[Trial] = []
+        # Yields the probable next replays, for idle workers. It affects no result.
+        self.predict_undos: Callable[[], Iterable[Undos]] = tuple
         flows = run.plan.flows
         counts = np.array([flow.count_submissions(run.plan.end) for flow in flows], np.int64)
-        self._offsets = np.append(0, counts.cumsum())
+        first_indexes = np.append(0, counts.cumsum())
         streams, numbers = expand_counts(counts)
         planned = SubmissionIndex(flows).find_submissions(streams, numbers)
         self._sizes, self._due_times = planned.size, planned.time + planned.deadline
         self._priorities = np.array([flow.priority for flow in flows], np.int64)[streams]
         rows, offsets = expand_counts(ranges.count)
         self.streams, self.sizes = ranges.stream[rows], ranges.size[rows]
-        self._indexes = self._offsets[self.streams] + ranges.first[rows] + offsets
+        self._indexes = first_indexes[self.streams] + ranges.first[rows] + offsets
         self.is_late = ranges.outcome[rows] == Outcome.DELIVERED.value
         self.groups = self._priorities[self._indexes] + len(PRIORITY_NAMES) * self.is_late
         is_missed = np.ones(len(rows), bool)
@@ -78,20 +90,46 @@ class Replayer:
 
     def check_budget(self) -> None:
         """Raise `TimeoutError` unless another replay like the last one fits the budget."""
-        is_too_slow = time.monotonic() + self._duration >= self._end_time
+        is_too_slow = time.monotonic() + self._duration >= self._runner.deadline
         if is_too_slow or len(self._results) > _MAX_REPLAY_COUNT:
             raise TimeoutError("the budget has no room for another replay")
 
-    def _replay_in_budget(self, undos: tuple[Undo, ...]) -> ReplayResult:
-        self.check_budget()
-        start = time.monotonic()
-        scenario = build_counterfactual(self._run_config, undos)
-        run_config = build_run_config(scenario, payload_mode="virtual")
-        limits = ReplayLimits(self._end_time - time.monotonic())
-        result = measure_replay(run_config, limits, records_deliveries=True)
+    def _get_trial(self, undos: Undos) -> Trial:
+        if undos not in self._trials:
+            self._trials[undos] = build_undo_trial(self._runner.model, undos)
+        return self._trials[undos]
+
+    def _list_next_trials(self, current: Trial) -> Iterator[Trial]:
+        """Yield a distinct, unfinished trial for each worker but that of `current`."""
+        trials, predictions = [current], iter(self.predict_undos())
+        while len(trials) < self._runner.worker_count:
+            if (undos := next(predictions, None)) is None:
+                return
+            with contextlib.suppress(InputError):
+                result = self._runner.get_result(trial := self._get_trial(undos))
+                if not (result.outcome or result.error or trial in trials):
+                    trials.append(trial)
+                    yield trial
+
+    def _replay_in_budget(self, undos: Undos) -> ReplayResult:
+        runner, trial = self._runner, self._get_trial(undos)
+        if len(self._results) > _MAX_REPLAY_COUNT:
+            raise TimeoutError(f"the search has used {_MAX_REPLAY_COUNT} replays")
+        try:
+            if not runner.get_result(trial).outcome:
+                if trial not in self._next_trials:
+                    self.check_budget()
+                runner.start_trials([trial])  # the predictions read the ledger
+                self._next_trials = [*self._list_next_trials(trial)]
+                runner.run_trials("", [trial], next_trials=self._next_trials)
+        except OutOfTimeError as error:
+            raise TimeoutError("the budget ended during a replay") from error
+        result = runner.get_result(trial)
+        if result.error.startswith(INPUT_ERROR_PREFIX):
+            raise InputError(result.error.removeprefix(INPUT_ERROR_PREFIX))
         if not result.deliveries:
-            raise TimeoutError("the budget ended during a replay")
-        self._duration = time.monotonic() - start
+            raise ReplayError(result.error.splitlines()[-1])
+        self._duration = result.seconds
         return self._measure_deliveries(result.deliveries.decode_times())
 
     def _measure_deliveries(self, times: IntArray) -> ReplayResult:

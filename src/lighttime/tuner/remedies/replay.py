@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
+from pathlib import Path
 from typing import Final, NamedTuple
 
 from lighttime.plan.model import Plan
@@ -157,16 +158,17 @@ def try_remedies(
     seconds: float,
     job_count: int | None = None,
     *,
+    directory: Path | None = None,
     executor: Executor | None = None,
     measure_baseline: Callable[[], Outcome] | None = None,
 ) -> RemedyReport:
     """Replay `candidates`, singly and combined, for at most `seconds`.
 
-    Client bundles are not replayed. If the replay without changes does not finish,
-    `measure_baseline` supplies the run's own outcome.
+    `directory` caches the trials. Client bundles are not replayed. If the replay without changes
+    does not finish, `measure_baseline` supplies the run's own outcome.
     """
     deadline, model = time.monotonic() + seconds, SampleModel(rebuild_scenario(run_config))
-    with open_runner(model, None, Observer(), job_count, executor=executor) as runner:
+    with open_runner(model, directory, Observer(), job_count, executor=executor) as runner:
         runner.deadline = deadline
         experiment = Experiment(
             runner, "Replaying remedies", run_config.settings, [model.own_sample]

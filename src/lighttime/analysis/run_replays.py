@@ -1,7 +1,10 @@
-"""A file in a run's directory that keeps the result of replays within a time budget."""
+"""The replays of a finished run. A subdirectory keeps them, and the conclusions of each search."""
 
 import contextlib
-from typing import Generic, TypeVar
+import os
+import shutil
+from pathlib import Path
+from typing import Final, Generic, TypeVar
 
 import msgspec
 import numpy as np
@@ -12,7 +15,25 @@ from lighttime.plan.file_system import replace_file
 from lighttime.plan.model import IntArray
 from lighttime.replay.digests import compute_context_digest, compute_plugin_digest
 
+REPLAYS_NAME: Final = "replays"
+_MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
+_MIN_FREE_BYTES: Final = 1_000_000_000  # a core logs about 60 kB of trials per second
 Result = TypeVar("Result")
+
+
+def compute_min_replay_seconds(run: FinishedRun) -> float:
+    return run.summary.record_count / _MAX_RECORDS_PER_SECOND
+
+
+def create_trial_directory(run: FinishedRun) -> Path | None:
+    """Return the directory for the run's trial log, or None if it cannot be written."""
+    directory = run.directory / REPLAYS_NAME
+    with contextlib.suppress(OSError):
+        directory.mkdir(exist_ok=True)
+        is_writable = all(os.access(path, os.W_OK) for path in (directory, *directory.iterdir()))
+        if is_writable and shutil.disk_usage(directory).free > _MIN_FREE_BYTES:
+            return directory
+    return None
 
 
 def _encode_indexes(indexes: IntArray) -> list[list[int]]:
@@ -27,11 +48,14 @@ def _decode_indexes(_: type, columns: list[list[int]]) -> IntArray:
     return np.asarray(starts[rows] + offsets)
 
 
-class ResultCache(Generic[Result]):
-    """A result is valid for one run, for the same code, and for budgets up to its own."""
+class SavedConclusion(Generic[Result]):
+    """The result of a search, for the same run and code and for budgets up to its own.
+
+    Without it, each command would continue a search that its budget had ended, and state more.
+    """
 
     def __init__(self, run: FinishedRun, file_name: str, result_type: type[Result]) -> None:
-        self._path, self._type = run.directory / file_name, result_type
+        self._path, self._type = run.directory / REPLAYS_NAME / file_name, result_type
         plugin_digest = compute_plugin_digest(run.run_config.settings)
         self._key = compute_context_digest((run.summary.digest, plugin_digest))
 
