@@ -61,7 +61,7 @@ def test_search_continues_from_its_logged_replays_only_for_a_larger_budget(tmp_p
     assert "a replay failed" in find_only_cause(FinishedRun(tmp_path), 900).evidence[0]
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("seed", [1, 8, 9])
 def test_parallel_search_states_the_same_causes(tmp_path, monkeypatch, seed):
     scenario = shown_causes.make_random_pass_scenario(Random(seed))
     run_config = samples.build_run_config(scenario, payload_mode="virtual")
