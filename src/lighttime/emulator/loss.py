@@ -110,7 +110,7 @@ class PoissonLoss(LossModel):
 
 
 class BranchLoss(LossModel):
-    """Has the losses of `past` for the segments that start before `time`, then those of `future`."""
+    """Uses `past` for the segments that start before `time`, and `future` for the others."""
 
     def __init__(self, past: LossModel, future: LossModel, time: int) -> None:
         super().__init__(future.seed, future.link)

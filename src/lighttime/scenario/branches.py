@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from msgspec import structs
 
-from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
+from lighttime.plan.constants import MILLISECOND, NEVER
 from lighttime.plan.cursor import compute_airtime
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import UNSTATED, ContactTable, IntArray, Plan
@@ -44,7 +44,6 @@ _MUTABLE_SETTINGS: Final = (
     "routing", "timers", "hops", "ltp.block_size", "ltp.checkpoint_interval", "ltp.max_retries",
     "ltp.max_sessions",
 )  # fmt: skip
-_MAX_CRASH_DELAY: Final = SECOND
 _TIMED_FIELDS: Final = ("assignments", "cancellations", "new_contacts", "faults", "products")
 
 
@@ -151,7 +150,9 @@ def resolve_cancellation(scenario: Scenario, table: CancellationTable, time: int
     links = find_links(table.link, table.link_type, plan)
     fault = LinkFault(links, start, table.end or NEVER, outage=True)
     scheduled = restore_schedule(scenario)
-    if not list_affected_links(fault, merge_revisions(scheduled.plan, scheduled.revisions).contacts):
+    if not list_affected_links(
+        fault, merge_revisions(scheduled.plan, scheduled.revisions).contacts
+    ):
         end = f"to {describe_plan_time(plan, table.end)}" if table.end else "on"
         raise InputError(
             f"link {table.link!r} has no planned contact from "
@@ -189,14 +190,6 @@ def _delay_fault(fault: LinkFault, link_times: IntArray) -> list[LinkFault]:
         for start, links in links_by_start.items()
         if start < fault.end
     ]
-
-
-def _delay_crash(crash: Crash, plan: Plan, time: int, link_times: IntArray) -> Crash:
-    """Let the node first process the segments that it has received whole before `time`."""
-    is_attached = (plan.link_destination == crash.node) | (plan.link_source == crash.node)
-    earliest = min(int(link_times[is_attached].max(initial=time)), time + _MAX_CRASH_DELAY)
-    delay = max(0, earliest - crash.time)
-    return Crash(crash.node, crash.time + delay, max(0, crash.downtime - delay))
 
 
 def _choose_acquisition_times(plan: Plan, links: IntArray) -> IntArray:
@@ -292,7 +285,9 @@ def _build_branch(base: Scenario, change: Change, time: int, past_seed: int) -> 
             compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
             for plan in (base.plan, extended.plan)
         )
-        cuts = [structs.replace(cut, links=new.searchsorted(old[cut.links]).tolist()) for cut in cuts]
+        cuts = [
+            structs.replace(cut, links=new.searchsorted(old[cut.links]).tolist()) for cut in cuts
+        ]
     scenario = base = extended
     link_times = _compute_link_times(base, time)
     if cuts or change.new_contacts or (time and (change.assignments or change.products)):
@@ -304,7 +299,7 @@ def _build_branch(base: Scenario, change: Change, time: int, past_seed: int) -> 
     faults, crashes = [*scenario.faults], [*scenario.crashes]
     for table in change.faults:
         if isinstance(effect := resolve_fault(scenario, table, time), Crash):
-            crashes.append(_delay_crash(effect, base.plan, time, link_times))
+            crashes.append(effect)
         else:
             faults += [part for fault in effect for part in _delay_fault(fault, link_times)]
     plan = base.plan

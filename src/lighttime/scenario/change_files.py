@@ -103,7 +103,7 @@ def list_new_contacts(contacts: ContactList, plan: Plan) -> list[NewContact]:
 
 
 class ChangeReader:
-    """Converts tables of `document` to changes from plan time `time`, and reports their problems."""
+    """Converts tables of `document` to changes from `time` on, and reports their problems."""
 
     def __init__(self, document: Document, directory: Path, scenario: Scenario, time: int) -> None:
         self._document = document
@@ -217,7 +217,9 @@ class ChangeReader:
         )
 
 
-def _list_assignments(value: object, key_path: KeyPath, depth: int) -> Iterator[tuple[str, KeyPath]]:
+def _list_assignments(
+    value: object, key_path: KeyPath, depth: int
+) -> Iterator[tuple[str, KeyPath]]:
     """Yield each value below `key_path` as "KEY=VALUE", without the first `depth` key parts."""
     if isinstance(value, dict):
         for name, item in value.items():

@@ -4,7 +4,6 @@ import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from datetime import date
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
@@ -20,20 +19,18 @@ from lighttime.plan.settings_file import apply_settings_table, load_settings
 from lighttime.plan.toml_file import read_toml
 from lighttime.plan.units import describe_duration, format_duration, parse_duration
 from lighttime.scenario import schema
+from lighttime.scenario.change_files import ChangeReader, apply_option
 from lighttime.scenario.contact_checks import (
     check_link_types,
     check_not_empty,
     describe_omitted_contacts,
     describe_unplanned_contacts,
     find_first_rows,
-    remove_invalid_contacts,
-    resolve_node_labels,
 )
 from lighttime.scenario.contact_list import (
     ContactList,
     build_contact_list,
 )
-from lighttime.scenario.change_files import ChangeReader, apply_option
 from lighttime.scenario.contact_times import ContactAligner, replace_date, replace_dates
 from lighttime.scenario.faults import build_faults
 from lighttime.scenario.formats import times
@@ -64,7 +61,6 @@ from lighttime.scenario.run_config import PlanRevision
 from lighttime.scenario.schema import Entry
 from lighttime.scenario.time_reference import (
     NodeMask,
-    convert_to_transmit_times,
     match_reference_nodes,
 )
 from lighttime.scenario.traffic import build_flows, build_policies
@@ -242,7 +238,9 @@ class _ScenarioLoader:
     def _find_plan_end(
         self, contacts: ContactList, updates: list[PlanUpdate], flows: list[Entry[schema.FlowTable]]
     ) -> int:
-        end = self._parse_key("end", lambda value: parse_duration(str(replace_date(value, self.epoch))))
+        end = self._parse_key(
+            "end", lambda value: parse_duration(str(replace_date(value, self.epoch)))
+        )
         if end is None:
             lists = [contacts, *(update.contacts for update in updates)]
             end = max(times.find_last_end(*lists), *(item.last_receive_time or 0 for item in lists))

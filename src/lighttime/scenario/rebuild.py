@@ -36,7 +36,7 @@ def rebuild_scenario(run_config: RunConfig) -> Scenario:
             flow = flow.replace_lifetime(default_lifetime)
         return structs.replace(flow, max_fragment_size=UNLIMITED, leading_row_count=0)
 
-    branch = run_config.branch and run_config.branch.source
+    branch = run_config.branch.source if run_config.branch else None
     return Scenario(
         run_config.name,
         replace(plan, flows=[*map(restore_flow, plan.flows)]),

@@ -22,10 +22,17 @@ from lighttime.scenario.backlog import (
     check_backlog_storage,
     choose_backlog_fragments,
 )
-from lighttime.scenario.branch_samples import number_loss_links, sample_branch_contacts, sample_branch_crashes
-from lighttime.scenario.branches import describe_immutable_key, get_base_scenario, list_immutable_keys
+from lighttime.scenario.branch_samples import (
+    number_loss_links,
+    sample_branch_contacts,
+    sample_branch_crashes,
+)
+from lighttime.scenario.branches import (
+    describe_immutable_key,
+    get_base_scenario,
+    list_immutable_keys,
+)
 from lighttime.scenario.change_types import Branch, ResolvedBranch
-from lighttime.scenario.products import change_products
 from lighttime.scenario.damage import (
     apply_fault,
     remove_reacquisitions,
@@ -38,6 +45,7 @@ from lighttime.scenario.intervals import (
     subtract_contacts,
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
+from lighttime.scenario.products import change_products
 from lighttime.scenario.revisions import find_believed_contacts, merge_revisions
 from lighttime.scenario.run_config import Crash, PayloadMode, PlanRevision, RunConfig
 from lighttime.scenario.traffic_limit import check_traffic_limit
@@ -75,7 +83,9 @@ def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, Conta
     if scenario.branch:
         actual = sample_branch_contacts(scenario, scenario.branch, seed)
     else:
-        actual = scenario.actual or sample_actual_contacts(scenario.plan, scenario.error_model, seed)
+        actual = scenario.actual or sample_actual_contacts(
+            scenario.plan, scenario.error_model, seed
+        )
     for fault in scenario.faults:
         actual = apply_fault(actual, fault)
     actual = remove_reacquisitions(actual, scenario.plan, scenario.faults)
@@ -202,7 +212,9 @@ def build_run_config(
     if source:
         source = structs.replace(source, flows=plan.flows) if source.time else source
         branch = _resolve_branch(scenario, source, settings, radio)
-    revisions = [structs.replace(item, routing_tables=routing_tables) for item in scenario.revisions[:1]]
+    revisions = [
+        structs.replace(item, routing_tables=routing_tables) for item in scenario.revisions[:1]
+    ]
     first_plan = plan
     if source and source.time:
         plan = replace(plan, flows=change_products(plan.flows, source.change.products, source.time))
@@ -218,9 +230,7 @@ def build_run_config(
         plan=plan,
         radio=radio,
         actual=actual,
-        crashes=_merge_crashes(
-            scenario.crashes + sample_branch_crashes(scenario, seed), plan.end
-        ),
+        crashes=_merge_crashes(scenario.crashes + sample_branch_crashes(scenario, seed), plan.end),
         settings=settings,
         seed=seed,
         payload_mode=payload_mode,

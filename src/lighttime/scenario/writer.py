@@ -26,10 +26,10 @@ from lighttime.plan.toml_file import format_toml
 from lighttime.plan.units import format_duration
 from lighttime.scenario import schema
 from lighttime.scenario.backlog_table import tabulate_backlog
-from lighttime.scenario.contact_list import ContactList, list_table_contacts
 from lighttime.scenario.branches import get_base_scenario
 from lighttime.scenario.change_files import shift_table
 from lighttime.scenario.change_types import NewContact
+from lighttime.scenario.contact_list import ContactList, list_table_contacts
 from lighttime.scenario.faults import CHANGE_KEYS, list_affected_links
 from lighttime.scenario.formats.csv_plan import format_csv
 from lighttime.scenario.formats.times import format_decimal, format_timestamp, shift_times

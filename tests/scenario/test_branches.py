@@ -1,0 +1,251 @@
+"""A change holds from its time on: no ledger shows it earlier, and samples stay paired."""
+
+import re
+from dataclasses import replace
+from random import Random
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.emulator.in_process import run_in_process
+from lighttime.ledger import schema
+from lighttime.plan.constants import MILLISECOND, PRIORITY_NAMES, SECOND
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import SubmissionList
+from lighttime.plan.submissions import attach_submissions
+from lighttime.scenario.change_types import NewContact
+from lighttime.scenario.changed_files import load_changed_scenario
+from lighttime.scenario.changes import Change, change_scenario
+from lighttime.scenario.intervals import subtract_contacts
+from lighttime.scenario.model import CrashModel, ErrorModel
+from lighttime.scenario.rebuild import rebuild_scenario
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import PlanRevision
+from lighttime.scenario.run_config_files import load_run_config, save_run_config
+from lighttime.scenario.schema import CancellationTable, FaultTable, ProductTable
+from lighttime.scenario.usable_time import reduce_to_usable_time
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.small_networks import make_random_scenario
+
+ERROR_MODEL = ErrorModel(0.1, 0.1, 0.1, 0.1)
+ASSIGNMENTS = [
+    "routing.algorithm=sabr",
+    "routing.algorithm=cgr",
+    "routing.algorithm=balanced",
+    "routing.hop_cost=100s",
+    "routing.planner=quotas",
+    "timers.policy=fixed",
+    "timers.policy=plan",
+    "timers.margin=20s",
+    "ltp.block_size=20kB",
+    "ltp.max_sessions=2",
+    "hops.*.checkpoint_interval=5",
+]
+KINDS = ["cancellations", "new_contacts", "faults", "products", "assignments"]
+
+
+def convert_to_named_list(flow, plan_end):
+    rows = np.arange(flow.count_submissions(plan_end))
+    names = [f"{flow.name}-{row:02}" for row in rows]
+    bounds = np.stack([rows, rows + 1], axis=1) * len(names[0])
+    text = np.frombuffer("".join(names).encode(), np.uint8)
+    columns = SubmissionList(flow.get_times(rows), flow.get_sizes(rows), None, None, bounds, text)
+    return attach_submissions(structs.replace(flow, green_size=0, retry=False), columns)
+
+
+def make_base(random):
+    """Return a random network, as its written files load."""
+    scenario = make_random_scenario(random)
+    plan = scenario.plan
+    flows = [convert_to_named_list(flow, plan.end) for flow in plan.flows[:2]] + plan.flows[2:]
+    nodes = [structs.replace(node, antennas=random.choice([None] * 4 + [1])) for node in plan.nodes]
+    crashes = {"*": CrashModel(20_000 * SECOND, 50 * SECOND)}
+    revisions = []
+    if random.random() < 0.3:
+        informed_nodes = random.choice([None, [0, 2]])
+        update = PlanRevision(random.randrange(100, 1200) * SECOND, informed_nodes, plan.contacts)
+        revisions = [PlanRevision(0, None, plan.contacts), update]
+    scenario = replace(
+        scenario,
+        plan=replace(plan, flows=flows, nodes=nodes),
+        error_model=structs.replace(ERROR_MODEL, crashes=crashes),
+        revisions=revisions,
+    )
+    if random.random() < 0.3:
+        scenario = replace(scenario, actual=build_run_config(scenario).actual)
+    scenario = reduce_to_usable_time(scenario, random.choice([0, 5 * SECOND]))
+    return load_changed_scenario(scenario, scenario.settings, [])
+
+
+def make_change(random, plan, time, kinds):
+    def draw_window():
+        start = time + random.choice([0, random.randrange(500_000) * MILLISECOND])
+        return start, start + random.randrange(1, 900) * SECOND
+
+    def draw_link():
+        first, second = random.sample([node.name for node in plan.nodes], 2)
+        return random.choice([f"{first}<->{second}", f"{first}->{second}", f"{first}<->*"])
+
+    def draw_contacts():
+        ends, window = random.sample(range(len(plan.nodes)), 2), draw_window()
+        values = random.choice([10**5, 10**6]), random.choice([SECOND // 100, 200 * SECOND])
+        return [NewContact(*pair, 0, *window, *values) for pair in (ends, ends[::-1])]
+
+    def draw_fault():
+        (start, end), link = draw_window(), draw_link()
+        return random.choice(
+            [
+                FaultTable("crash", random.choice(plan.nodes).name, at=start, duration=end - start),
+                FaultTable("outage", link=link, start=start, end=end),
+                FaultTable("outage", link=link, start=start, end=end, announced=True),
+                FaultTable("change", link=link, start=start, end=end, rate=50_000),
+                FaultTable("change", link=link, start=start, end=end, loss=0.2),
+            ]
+        )
+
+    def draw_rule():
+        name = random.choice(plan.flows).name
+        target = random.choice([{"flow": name}, {"name": f"*{random.randrange(10)}"}])
+        effect = random.choice([{"drop": True}, {"priority": random.choice(PRIORITY_NAMES)}])
+        return ProductTable(**target, **effect)
+
+    factories = {
+        "cancellations": lambda: (CancellationTable(draw_link(), None, *draw_window()),),
+        "new_contacts": lambda: tuple(draw_contacts()),
+        "faults": lambda: (draw_fault(),),
+        "products": lambda: (draw_rule(), draw_rule()),
+        "assignments": lambda: tuple(random.sample(ASSIGNMENTS, 2)),
+    }
+    return Change("", time=time, **{kind: factories[kind]() for kind in kinds})
+
+
+def load_random_option(random, base, time, kinds):
+    for _ in range(50):
+        try:
+            change = make_change(random, base.plan, time, kinds)
+            return load_changed_scenario(base, base.settings, [change])
+        except InputError as error:
+            assert re.search("no (planned contact|product|link)|unknown product", str(error)), error
+    return load_changed_scenario(base, base.settings, [Change("", time=time)])
+
+
+def replay_scenario(scenario, seed):
+    run_config = build_run_config(scenario, seed=seed, payload_mode="virtual")
+    return run_config, run_in_process(run_config)
+
+
+def select_past(run_config, ledgers, time):
+    """Return each node's records before `time`, less those that the digest omits.
+
+    A link is given by its receiver, because an added link shifts the indexes.
+    """
+    records = []
+    for ledger in ledgers:
+        rows = np.frombuffer(ledger, np.int64).reshape(-1, schema.ROW_WIDTH)
+        rows = rows[(rows[:, 0] < time) & (rows[:, 1] != schema.RECEIVE)]
+        is_burst = rows[:, 1] == schema.TRANSMIT
+        rows[is_burst, 2] = run_config.plan.link_destination[rows[is_burst, 2]]
+        records.append(rows.tolist())
+    return records
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_changes_keep_the_ledger_before_their_time(seed):
+    random = Random(seed)
+    base = make_base(random)
+    flow = random.choice(base.plan.flows)
+    boundaries = base.plan.contacts.start[base.plan.contacts.start > 0]
+    time = random.choice([random.randrange(200, 900) * SECOND, flow.get_time(3), *boundaries[:1]])
+    expected = select_past(*replay_scenario(base, base.seed), time)
+    for index, kinds in enumerate([[], *([kind] for kind in KINDS), KINDS]):
+        option = load_random_option(random, base, int(time), kinds)
+        run_config, ledgers = replay_scenario(option, base.seed + 1 + index)
+        assert select_past(run_config, ledgers, time) == expected, option.branch.change
+        assert not audit_ledgers(run_config, ledgers).violations, option.branch.change
+
+
+def test_past_seed_without_a_change_repeats_the_scenario():
+    base = make_base(Random(1))
+    option = change_scenario(base, Change("", time=400 * SECOND))
+    expected = replay_scenario(base, base.seed)[1]
+    assert replay_scenario(option, base.seed)[1] == expected
+    assert replay_scenario(option, base.seed + 1)[1] != expected
+
+
+def test_saved_run_and_rebuilt_scenario_keep_the_branch(tmp_path):
+    random = Random(2)
+    option = load_random_option(random, make_base(random), 300 * SECOND, KINDS)
+    run_config, expected = replay_scenario(option, 7)
+    save_run_config(run_config, tmp_path)
+    saved = load_run_config(tmp_path)
+    assert run_in_process(saved) == expected
+    assert replay_scenario(rebuild_scenario(saved), 7)[1] == expected
+
+
+def make_passes():
+    contacts = [
+        contact
+        for start in range(0, 40_000, 1000)
+        for relay in ("b", "c")
+        for contact in both_ways(relay, "d", start, start + 600, 1e6, 1, 0.05)
+    ]
+    flows = [make_flow("c", "d", count=200, size=100_000, interval=100)]
+    return make_scenario(contacts, flows, nodes="abcd", error_model=ERROR_MODEL)
+
+
+def test_other_contacts_keep_their_damage_and_losses():
+    base, time = make_passes(), 5300 * SECOND
+    change = Change(
+        "",
+        time=time,
+        cancellations=(CancellationTable("b->d", None, 8100 * SECOND, 9200 * SECOND),),
+        new_contacts=(
+            NewContact(0, 1, 0, time, time + SECOND, 10**6, SECOND),  # renumbers all links
+            NewContact(1, 3, 0, 11_900 * SECOND, 12_000 * SECOND, 10**6, SECOND),
+        ),
+    )
+    actual_tables = []
+    for seed in range(1, 4):
+        (first, first_ledgers), (second, second_ledgers) = (
+            replay_scenario(change_scenario(base, item), seed)
+            for item in (Change("", time=time), change)
+        )
+        moved = replace(second.actual, offsets=second.actual.offsets[1:] - second.actual.offsets[1])
+        for name in ("start", "end", "rate", "delay", "loss", "burst"):
+            moved = replace(moved, **{name: getattr(moved, name)[second.actual.offsets[1] :]})
+        removed, added = (
+            subtract_contacts(first.actual, moved),
+            subtract_contacts(moved, first.actual),
+        )
+        assert not removed.link.any() and not added.link.any()
+        assert all(8100 * SECOND <= end <= 9200 * SECOND for end in removed.end)
+        assert all(11_900 * SECOND <= end <= 12_000 * SECOND for end in added.end)
+        first_rows, second_rows = (
+            np.frombuffer(ledgers[2], np.int64).reshape(-1, schema.ROW_WIDTH)
+            for ledgers in (first_ledgers, second_ledgers)
+        )
+        first_reports, second_reports = (
+            rows[(rows[:, 1] == schema.FEEDBACK) & (rows[:, 0] < time)].tolist()
+            for rows in (first_rows, second_rows)
+        )
+        assert first_reports == second_reports and any(row[7] for row in first_reports)
+        actual_tables.append(first.actual.end.tolist())
+    assert actual_tables[0] != actual_tables[1] != actual_tables[2]
+
+
+def test_outage_in_progress_continues_in_every_sample():
+    base = replace(make_passes(), error_model=ErrorModel(lost=0.5))
+    lost = subtract_contacts(base.plan.contacts, build_run_config(base).actual)
+    link, start, end = lost.link[3], lost.start.item(3), lost.end.item(3)
+    option = change_scenario(base, Change("", time=(start + end) // 2))
+    for seed in range(1, 9):
+        actual = build_run_config(option, seed=seed).actual
+        assert not ((actual.link == link) & (actual.start < end) & (actual.end > start)).any()
+
+
+def test_immutable_setting_is_refused_by_name():
+    change = Change("", assignments=("nodes.c.storage=1GB",), time=SECOND)
+    with pytest.raises(InputError, match=r"nodes\.c\.storage cannot change during a run"):
+        build_run_config(change_scenario(make_passes(), change))
