@@ -1,6 +1,8 @@
 """The replays with which `report`, `explain` and `compare` test their advice."""
 
+import contextlib
 import time
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final
 
 import msgspec
@@ -27,6 +29,17 @@ _CONCLUSION_NAME: Final = "remedies.json"
 
 def parse_budget(text: str) -> float:
     return parse_duration(text) / SECOND
+
+
+def start_workers(run_directory: Path, seconds: float) -> None:
+    """Overlap the workers' imports with those of this process, if replays will probably follow."""
+    from lighttime.analysis.summary import read_summary
+    from lighttime.replay.forkserver_client import FORK_SERVER
+
+    with contextlib.suppress(InputError):
+        is_first = not any(run_directory.glob(f"*/{_CONCLUSION_NAME}"))
+        if seconds and is_first and not read_summary(run_directory).is_on_time:
+            FORK_SERVER.start()
 
 
 def _replay_changes(run: "FinishedRun", seconds: float) -> "RemedyReport":

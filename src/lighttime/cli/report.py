@@ -12,6 +12,7 @@ from lighttime.cli.remedies import (
     BudgetOption,
     find_remedies,
     parse_budget,
+    start_workers,
 )
 from lighttime.plan.errors import InputError
 
@@ -44,6 +45,10 @@ def report_command(
     budget: BudgetOption = DEFAULT_BUDGET,
 ) -> None:
     """Write a run's report as one HTML file that works offline."""
+    seconds = parse_budget(budget)
+    has_page = output or not (table_path or backlog_path)
+    start_workers(run_directory, seconds if has_page else 0)
+
     from lighttime.analysis.finished_run import FinishedRun
     from lighttime.analysis.report.page import write_page
     from lighttime.analysis.report.page_files import REPORT_NAME, verify_ledgers
@@ -52,7 +57,7 @@ def report_command(
 
     if (backlog_time is None) != (backlog_path is None):
         raise InputError("--backlog-at and --backlog-out must be given together")
-    seconds, run = parse_budget(budget), FinishedRun(run_directory)
+    run = FinishedRun(run_directory)
     path = output or run_directory / REPORT_NAME
     verify_ledgers([run], path)
     if table_path:
@@ -64,7 +69,7 @@ def report_command(
         from lighttime.cli.backlog import write_backlog
 
         write_backlog(run, backlog_time, backlog_path)
-    if (table_path or backlog_path) and output is None:
+    if not has_page:
         return
     page = build_run_page(run, find_remedies(run, seconds), FAULT_BUDGET_SHARE * seconds)
     write_page(page, path)

@@ -4,13 +4,11 @@ A `ProcessPoolExecutor` breaks as a whole, cannot end one task, and runs the cal
 again in each process (journal/replay-service.md).
 """
 
-import atexit
 import contextlib
 import os
 import signal
 import socket
 import struct
-import subprocess
 import sys
 import threading
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
@@ -18,47 +16,12 @@ from multiprocessing.connection import Connection
 from typing import Any, Final, NamedTuple
 
 from lighttime.plan import stall_detector
+from lighttime.replay.forkserver_client import FORK_SERVER
 from lighttime.replay.samples import SampleModel
 from lighttime.replay.simulation import ReplayLimits, TrialResult
 from lighttime.replay.worker import Trial
 
 _POLL_INTERVAL: Final = 0.05  # seconds between checks for a stalled or a cancelled trial
-
-
-class _ForkServer:
-    """Starts `forkserver.py` on demand. Its process group gets no signals from the terminal."""
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._process: subprocess.Popen[bytes] | None = None
-        self._requests: socket.socket | None = None
-        atexit.register(self.close)
-
-    def start(self) -> tuple[int, socket.socket]:
-        """Return the server's process ID and socket, without waiting for its imports."""
-        with self._lock:
-            if not (self._process and self._requests and self._process.poll() is None):
-                if self._requests:
-                    self._requests.close()
-                self._requests, server_socket = socket.socketpair()
-                environment = {"PYTHONPATH": os.pathsep.join(sys.path), "OPENBLAS_NUM_THREADS": "1"}
-                with server_socket:
-                    self._process = subprocess.Popen(
-                        [sys.executable, "-P", "-m", f"{__package__}.forkserver"],
-                        stdin=server_socket.fileno(),
-                        process_group=0,
-                        env=os.environ | environment,
-                    )
-            return self._process.pid, self._requests
-
-    def close(self) -> None:
-        if self._process and self._requests and self._process.poll() is None:
-            os.killpg(self._process.pid, signal.SIGKILL)
-            self._process.wait()
-            self._requests.close()
-
-
-FORK_SERVER: Final = _ForkServer()
 
 
 class _Worker(NamedTuple):
@@ -84,14 +47,13 @@ def _receive_message(connection: Connection, pid: int, cancel_event: threading.E
 
 
 def _start_worker(cancel_event: threading.Event) -> _Worker:
-    server_pid, requests = FORK_SERVER.start()
     own_socket, worker_socket = socket.socketpair()
     timeout = struct.pack("ll", max(1, int(stall_detector.STALL_TIMEOUT)), 0)
     for option in socket.SO_SNDTIMEO, socket.SO_RCVTIMEO:  # for a stall in mid-message
         own_socket.setsockopt(socket.SOL_SOCKET, option, timeout)
     connection = Connection(own_socket.detach())
     with worker_socket:
-        socket.send_fds(requests, [b"\0"], [worker_socket.fileno()])
+        server_pid = FORK_SERVER.fork_worker(worker_socket)
     return _Worker(connection, _receive_message(connection, server_pid, cancel_event))
 
 

@@ -18,7 +18,13 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.explain.candidates import Candidates, Mode, Stage
-from lighttime.analysis.explain.counterfactuals import Undo, Undos, build_run_model, group_locations
+from lighttime.analysis.explain.counterfactuals import (
+    STORAGE_FAILURES,
+    Undo,
+    Undos,
+    build_run_model,
+    group_locations,
+)
 from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.failure import Failure
 from lighttime.analysis.explain.predictions import (
@@ -47,6 +53,7 @@ from lighttime.solvers.capacity import CapacityBound
 DEFAULT_REPLAY_SECONDS: Final = 60
 _CONCLUSION_NAME: Final = "causes.json"
 _MAX_INLINE_SECONDS: Final = 0.02  # of `compute_min_replay_seconds`; starting workers takes 1 s
+_MIN_EARLY_BOUND_SECONDS: Final = 1  # likewise; such a replay takes longer than the bound
 _MAX_SUBMISSION_COUNT: Final = 5_000_000  # each takes about 100 B during a replay
 _MIN_REPLAY_COUNT: Final = 32  # a run is slow if the budget cannot have room for that many
 _MAX_CHOICE_COUNT: Final = 3
@@ -58,7 +65,9 @@ _NOT_REPRODUCED: Final = (
 # The bound ignores headers and repairs. Routing is tested before capacity unless the bound, less
 # this share, explains the remaining misses.
 _OVERHEAD_SHARE: Final = 0.05
-_EARLY_STAGES: Final[tuple[Callable[[Candidates], Stage], ...]] = (
+
+_StageLister = Callable[[Candidates], Stage]
+_EARLY_STAGES: Final[tuple[_StageLister, ...]] = (
     Candidates.list_storm_timers,
     Candidates.list_full_receivers,
     Candidates.list_faults,
@@ -97,6 +106,15 @@ class ReplayCauses:
     seconds: float = 0  # of wall time
 
 
+def _is_overloaded(bound: CapacityBound) -> bool:
+    return bound.max_load < 1 and bound.deliverable_bytes < bound.offered_bytes
+
+
+def _list_late_stages(bound: CapacityBound) -> list[_StageLister]:
+    list_capacity_limits = partial(Candidates.list_capacity_limits, bound=bound)
+    return [Candidates.list_storage_limits, *[list_capacity_limits] * _is_overloaded(bound)]
+
+
 @dataclass
 class _Series:
     """The replays of one stage, by the number of its `locations` that they undo."""
@@ -132,6 +150,7 @@ class _Search:
         self._stage = Stage(Mode.REMOVAL, [])
         self._next_stages = deque([*_EARLY_STAGES, Candidates.list_routing_choices])
         self._predicted_stages: dict[object, Stage] = {}
+        self._bounds: dict[tuple[frozenset[Undo], bool], CapacityBound] = {}
         self.attributions: list[Attribution] = []
         self.bound: CapacityBound | None = None
 
@@ -218,22 +237,31 @@ class _Search:
             self._candidates[size] = Candidates(self._classifier, ranges)
         return self._candidates[size]
 
+    def _get_bound(self, context: Undos) -> CapacityBound:
+        """Return the bound after `context`. It depends on neither settings nor storage."""
+        undos = frozenset(
+            undo
+            for undo in context
+            if not (undo.assignments or undo.reset_key)
+            and undo.diagnosis.failure not in STORAGE_FAILURES
+        )
+        counts_lateness = bool(self._replayer.is_late[self._is_unattributed].any())
+        if (key := (undos, counts_lateness)) not in self._bounds:
+            self._replayer.check_budget()  # it cannot be interrupted, and only replays use it
+            self._bounds[key] = self._get_candidates().compute_link_bound([*undos], counts_lateness)
+        return self._bounds[key]
+
     def _list_stages(self) -> Iterator[Stage]:
         """Yield the stages. The caller asks for one only while submissions have no cause."""
         get_candidates, replayer = self._get_candidates, self._replayer
         for _ in _EARLY_STAGES:
             yield self._next_stages.popleft()(get_candidates())
-        replayer.check_budget()  # the bound cannot be interrupted, and only replays use it
-        counts_lateness = bool(replayer.is_late[self._is_unattributed].any())
-        self.bound = bound = get_candidates().compute_link_bound([*self._context], counts_lateness)
-        is_overloaded = bound.max_load < 1 and bound.deliverable_bytes < bound.offered_bytes
+        self.bound = bound = self._get_bound(self._context)
         excess = bound.offered_bytes - (1 - _OVERHEAD_SHARE) * bound.deliverable_bytes
         excess -= replayer.sizes[~self._is_open].sum()
-        self._next_stages = deque([Candidates.list_storage_limits])
-        if is_overloaded:
-            self._next_stages.append(partial(Candidates.list_capacity_limits, bound=bound))
+        self._next_stages = deque(_list_late_stages(bound))
         plain_context = self._context
-        if not is_overloaded or excess < self._count_open_bytes():
+        if not _is_overloaded(bound) or excess < self._count_open_bytes():
             for _ in range(_MAX_CHOICE_COUNT):
                 context = self._context
                 yield get_candidates().list_routing_choices()
@@ -246,10 +274,19 @@ class _Search:
     def _list_predicted_stages(self) -> Iterator[Stage]:
         """Later stages have the first candidates, because each new set reads the ledger again."""
         yield self._stage
-        for list_stage in self._next_stages if self._count_open_bytes() else ():
+        if not self._count_open_bytes():
+            return
+        context = (*self._context, *self._stage.undos)
+        for list_stage in self._next_stages:
             if list_stage not in self._predicted_stages:
                 self._predicted_stages[list_stage] = list_stage(self._get_candidates())
-            yield self._predicted_stages[list_stage]
+            yield (stage := self._predicted_stages[list_stage])
+            context += (*stage.undos,) * (stage.mode == Mode.REMOVAL)
+        is_slow = compute_min_replay_seconds(self._classifier.run) > _MIN_EARLY_BOUND_SECONDS
+        if is_slow and not self.bound:
+            with contextlib.suppress(TimeoutError):
+                bound = next(iter(self._bounds.values()), None) or self._get_bound(context)
+                yield from (item(self._get_candidates()) for item in _list_late_stages(bound))
 
     def _predict_search(self) -> Iterator[Undos]:
         yield ()
@@ -268,30 +305,42 @@ class _Search:
         reductions = (predict_reductions(item.context, item.undos) for item in items)
         yield from interleave_iterables([first, *reductions])
 
-    def find_causes(self) -> None:
-        """Always continue with the most bytes: those of no stage yet, or of an unsplit step."""
+    def _split_step(self, step: _Step) -> None:
+        series, point = step.series, choose_split(step.start, step.end)
+        undos = series.context + series.list_undos(0, point)
+        series.results[point] = self._replayer.replay_undos(undos)
+        self._attribute_gains()
+
+    def find_causes(self) -> bool:
+        """Always continue with the most bytes: those of no stage yet, or of an unsplit step.
+
+        Return False if the budget lacked a replay. The search then uses the finished ones.
+        """
         self._replayer.predict_undos = self._predict_search
         stages = self._list_stages()
-        has_stages = True
+        has_stages, is_finished = True, True
+        abandoned: set[Undos] = set()
         while True:
             steps = [step for step in self._steps if step.end - step.start > 1]
+            steps = [step for step in steps if step.attribution.undos not in abandoned]
             step = max(steps, key=lambda step: step.attribution.size, default=None)
             if not self._replayer.replay_undos(self._context).missed_sizes.any():
                 has_stages = False
             if has_stages and self._count_open_bytes() > (step.attribution.size if step else 0):
-                has_stages = (stage := next(stages, None)) is not None
-                if stage is not None:
-                    self._stage = stage
-                    self._test_stage(stage)
-                    self._stage = Stage(Mode.REMOVAL, [])
+                try:
+                    self._stage = next(stages)
+                    self._test_stage(self._stage)
+                except (StopIteration, TimeoutError) as error:  # no stage may be skipped
+                    has_stages = False
+                    is_finished &= isinstance(error, StopIteration)
+                self._stage = Stage(Mode.REMOVAL, [])
             elif step:
-                series = step.series
-                point = choose_split(step.start, step.end)
-                undos = series.context + series.list_undos(0, point)
-                series.results[point] = self._replayer.replay_undos(undos)
-                self._attribute_gains()
+                try:
+                    self._split_step(step)
+                except TimeoutError:
+                    abandoned.add(step.attribution.undos)
             else:
-                return
+                return is_finished and not abandoned
 
     def _measure_step(self, item: Attribution) -> int:
         """Return how many of the bytes of `item` its `undos` recover after its `context`."""
@@ -347,7 +396,8 @@ class _Search:
     def reduce_causes(self) -> None:
         self._replayer.predict_undos = self._predict_reductions
         for index in range(len(self.attributions)):
-            self._test_alone(index)
+            with contextlib.suppress(TimeoutError):  # an idle worker may have tested the next
+                self._test_alone(index)
         for index in range(len(self.attributions)):
             self._narrow_undos(index)
             self._test_alone(index)
@@ -378,17 +428,13 @@ def _find_limitation(run: FinishedRun, seconds: float) -> str:
 
 
 def _search_causes(search: _Search, replayer: Replayer, is_checked_last: bool) -> ReplayCauses:
-    is_reproduced, limitation = None, ""
-    try:
+    is_reproduced, is_finished = None, False
+    with contextlib.suppress(TimeoutError):
         if is_checked_last or (is_reproduced := replayer.reproduces_run()):
-            search.find_causes()
-            with contextlib.suppress(TimeoutError):
-                if is_reproduced := is_reproduced or replayer.reproduces_run():
-                    search.reduce_causes()
-    except TimeoutError:
-        limitation = "--budget ended first"
-        with contextlib.suppress(TimeoutError):  # an idle worker may have finished that replay
-            is_reproduced = is_reproduced or replayer.reproduces_run()
+            is_finished = search.find_causes()
+            if is_reproduced := is_reproduced or replayer.reproduces_run():
+                search.reduce_causes()
+    limitation = "" if is_finished else "--budget ended first"
     if is_reproduced is False:
         return ReplayCauses(limitation=_NOT_REPRODUCED)
     return ReplayCauses(

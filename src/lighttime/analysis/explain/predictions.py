@@ -47,12 +47,17 @@ def predict_bisection(
 
 
 def predict_stages(context: Undos, stages: Iterable[Stage]) -> Iterator[Undos]:
-    """Assume that a stage with one option keeps it, and that one with several keeps none."""
+    """Assume that a stage with one option keeps it, and that one with several keeps none.
+
+    The first of `stages` is under test, so its options come first.
+    """
     bisections: list[Iterable[Undos]] = []
-    for stage in stages:
+    for index, stage in enumerate(stages):
         undos = tuple(undo for undo in stage.undos if undo not in context)
         if stage.mode == Mode.CHOICE and len(undos) > 1:
-            bisections.append([(*context, undo) for undo in undos])
+            options = [(*context, undo) for undo in undos]
+            bisections.append(options)
+            yield from () if index else options
         elif undos:
             yield context + undos
             locations = group_locations(undos)

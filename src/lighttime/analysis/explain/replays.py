@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -99,17 +99,17 @@ class Replayer:
             self._trials[undos] = build_undo_trial(self._runner.model, undos)
         return self._trials[undos]
 
-    def _list_next_trials(self, current: Trial) -> Iterator[Trial]:
-        """Yield a distinct, unfinished trial for each worker but that of `current`."""
-        trials, predictions = [current], iter(self.predict_undos())
-        while len(trials) < self._runner.worker_count:
-            if (undos := next(predictions, None)) is None:
-                return
+    def _start_trials(self, needed: Trial) -> list[Trial]:
+        """Start `needed`, and a predicted trial on each other worker. Return the predicted ones."""
+        runner, trials, predictions = self._runner, [needed], iter(self.predict_undos())
+        runner.start_trials(trials)  # a prediction can take seconds
+        while len(trials) < runner.worker_count and (undos := next(predictions, None)) is not None:
             with contextlib.suppress(InputError):
-                result = self._runner.get_result(trial := self._get_trial(undos))
+                result = runner.get_result(trial := self._get_trial(undos))
                 if not (result.outcome or result.error or trial in trials):
                     trials.append(trial)
-                    yield trial
+                    runner.start_trials(trials)
+        return trials[1:]
 
     def _replay_in_budget(self, undos: Undos) -> ReplayResult:
         runner, trial = self._runner, self._get_trial(undos)
@@ -119,8 +119,7 @@ class Replayer:
             if not runner.get_result(trial).outcome:
                 if trial not in self._next_trials:
                     self.check_budget()
-                runner.start_trials([trial])  # the predictions read the ledger
-                self._next_trials = [*self._list_next_trials(trial)]
+                self._next_trials = self._start_trials(trial)
                 runner.run_trials("", [trial], next_trials=self._next_trials)
         except OutOfTimeError as error:
             raise TimeoutError("the budget ended during a replay") from error

@@ -179,7 +179,9 @@ def try_remedies(
         # Poor settings replay slowly, so the first replays undo them all.
         corrected = [combine_mildest([*corrections, *items]) for items in ((), limits)]
         with search.limit_time():
-            experiment.replay_combinations([*corrected * bool(corrections), ()], singles)
+            experiment.replay_combinations(
+                [*corrected * bool(corrections), ()], [*singles, *zip(passes)]
+            )
         if () not in results:
             with search.limit_time():  # collects the replays that idle workers have finished
                 experiment.replay_combinations(singles)
