@@ -1,5 +1,6 @@
 """Explains why submissions are missed, and finds the smallest changes that deliver them."""
 
+import contextlib
 import time
 from dataclasses import dataclass, field, replace
 from typing import Final
@@ -12,15 +13,13 @@ from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
 from lighttime.replay.outcome import Outcome
-from lighttime.replay.runner import OutOfTimeError
+from lighttime.replay.runner import InlineExecutor, Observer, OutOfTimeError, open_runner
 from lighttime.replay.samples import Sample, SampleModel
-from lighttime.replay.simulation import ReplayLimits, measure_replay
-from lighttime.replay.worker import Trial, build_trial_config
-from lighttime.scenario.changed_files import load_changed_scenario
+from lighttime.replay.worker import Trial, build_trial_config, list_trials
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.intervals import select_rows
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.resolve import build_run_config, resolve_plan
+from lighttime.scenario.resolve import resolve_plan
 from lighttime.solvers.capacity import CapacityBound, compute_submission_bound, describe_bottleneck
 from lighttime.solvers.path_bound import compute_path_bound
 from lighttime.tuner.remedies.contingencies import SingleLosses
@@ -155,13 +154,17 @@ def check_stated_remedies(
     diagnosis: Diagnosis, stated: Scenario, settings: Settings, seconds: float
 ) -> None:
     """Replay the files of each remedy for a target, whose trials lacked the limits of `stated`."""
-    deadline = time.monotonic() + seconds
-    for index, remedy in enumerate(diagnosis.requests):
-        changes = remedy.changes
-        scenario = load_changed_scenario(stated, change_settings(settings, changes), changes)
-        run_config = build_run_config(scenario, payload_mode="virtual")
-        outcome = measure_replay(run_config, ReplayLimits(deadline - time.monotonic())).outcome
-        if not (outcome and is_cured(changes, [outcome])):
+    model, remedies = SampleModel(stated), [*diagnosis.requests]
+    trials = [list_trials(settings, [model.own_sample], item.changes)[0] for item in remedies]
+    with (
+        open_runner(model, None, Observer(), executor=InlineExecutor()) as runner,
+        contextlib.suppress(OutOfTimeError),
+    ):
+        runner.deadline = time.monotonic() + seconds
+        runner.run_trials("", trials)
+    for index, (remedy, trial) in enumerate(zip(remedies, trials, strict=True)):
+        outcome = runner.get_result(trial).outcome
+        if not (outcome and is_cured(remedy.changes, [outcome])):
             replace_unverified_remedy(diagnosis, index, replace(remedy, is_run_verified=False))
 
 

@@ -121,10 +121,7 @@ def sweep_scenario(
     options: SweepOptions | None = None,
     observer: Observer | None = None,
 ) -> SweepResult:
-    """Replay every combination of seed, settings and load, and write the results.
-
-    Trials run in new processes, so a calling script needs an `if __name__ == "__main__"` guard.
-    """
+    """Replay every combination of seed, settings and load, and write the results."""
     options, directory = options or SweepOptions(), Path(output_directory)
     scenario = prepare_scenario(scenario, options.duration, "sweep")
     variants, loads = _list_variants(scenario, options), list(map(float, options.loads))
