@@ -41,7 +41,7 @@ def read_tree(directory):
         (LocalHost, "start_nodes"),
         (messages, "receive_files"),
         (results, "export_results"),
-        (in_process_run, "export_ledgers"),
+        (in_process_run, "create_directory"),
         (launcher, "audit_run"),
     ],
 )

@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Iterable, Iterator
+from itertools import starmap
 from pathlib import Path
 from typing import Final
 
@@ -27,10 +28,13 @@ def compress_large_rows(frame: Frame) -> None:
         frame.has_compressed_rows = True
 
 
+def encode_chunk(rows: bytes | bytearray, is_compressed: bool = False) -> bytes:
+    data = rows if is_compressed else zstandard.compress(rows, _COMPRESSION_LEVEL)
+    return _CHUNK_HEADER.pack(len(data), xxh3_64_digest(data)) + data
+
+
 def encode_chunks(segment: Segment) -> Iterator[bytes]:
-    for part, is_compressed in _group_rows(segment):
-        data = part if is_compressed else zstandard.compress(part, _COMPRESSION_LEVEL)
-        yield _CHUNK_HEADER.pack(len(data), xxh3_64_digest(data)) + data
+    return starmap(encode_chunk, _group_rows(segment))
 
 
 def read_compressed_chunks(fd: int, archive_size: int) -> Iterator[bytearray]:
