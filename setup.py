@@ -61,6 +61,7 @@ COMPILED_PATTERNS = [
             "payload_verifier",
             "payloads",
             "recomputation",
+            "shards/shard",
             "sync/frame_codec",
             "sync/frame_log",
             "sync/frame_message",

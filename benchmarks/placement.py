@@ -7,8 +7,8 @@ from pathlib import Path
 import numpy as np
 
 from lighttime.cluster.placement.groups import choose_groups
-from lighttime.cluster.placement.load import LoadForecast
 from lighttime.cluster.placement.nodes import place_nodes
+from lighttime.emulator.load_forecast import LoadForecast
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 

@@ -10,10 +10,10 @@ from lighttime.cluster.launch.provisioning import create_layout
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.placement.groups import choose_groups
 from lighttime.cluster.placement.layout import HostEntry, Layout, relocate_nodes
-from lighttime.cluster.placement.load import LoadForecast, compute_link_coupling
 from lighttime.cluster.placement.mirrors import place_mirrored_nodes
 from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.remote.hosts_file import HostsFile
+from lighttime.emulator.load_forecast import LoadForecast, compute_link_coupling
 from lighttime.plan.constants import SECOND, UNLIMITED
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 

@@ -1,8 +1,8 @@
-"""The in-process driver: all nodes on one event queue, with stores in memory."""
+"""The in-process driver: many nodes in one process, with stores in memory."""
 
-from typing import Final
+from typing import Final, NamedTuple
 
-from lighttime.emulator.frame import carries_signal
+from lighttime.emulator.frame import Frame, carries_signal
 from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger.schema import FAILED_PROCESS
 from lighttime.plan.constants import UNLIMITED
@@ -25,21 +25,118 @@ def _needs_sync(node: EmulatedNode) -> bool:
     )
 
 
-class Simulation:
-    """Frames wait for syncs only if the caller supplies `stores`, as it must for `restart_node`."""
+class NodeCounters(NamedTuple):
+    delivered_count: int
+    delivered_bytes: int
+    stored_bytes: int
+    miss_count: int  # see `LedgerWriter.miss_count`
 
-    def __init__(self, run_config: RunConfig, stores: list[MemoryStore] | None = None) -> None:
-        self._run_config = run_config
+
+class Driver:
+    """An in-process replay. Its lists have one entry for each of its nodes, by ascending index."""
+
+    def __init__(self) -> None:
         self.now = 0
+
+    def run_until(self, end: int) -> None:
+        """Process all events up to and including plan time `end`."""
+        raise NotImplementedError
+
+    def take_ledger_rows(self) -> list[bytes]:
+        """Return and forget the rows that the nodes have written to their stores."""
+        raise NotImplementedError
+
+    def list_counters(self) -> list[NodeCounters]:
+        raise NotImplementedError
+
+    def get_child_memory(self) -> int:
+        """Return the bytes of memory that the replay occupies in other processes."""
+        return 0
+
+    def close(self) -> list[bytes]:
+        """End the run at the current time and return each node's remaining ledger rows."""
+        raise NotImplementedError
+
+
+class LocalDriver(Driver):
+    """Runs the nodes `indexes` in this process. A subclass orders events and carries frames."""
+
+    def __init__(
+        self, run_config: RunConfig, indexes: list[int], stores: list[MemoryStore] | None
+    ) -> None:
+        super().__init__()
+        self._run_config = run_config
         self.event_count = 0
-        self._frame_count = 0
         self._syncs_frames = stores is not None
-        self.stores = stores or [MemoryStore() for _ in run_config.plan.nodes]
+        self.stores = stores or [MemoryStore() for _ in indexes]
         self.nodes = [
-            EmulatedNode(run_config, index, store) for index, store in enumerate(self.stores)
+            EmulatedNode(run_config, index, store)
+            for index, store in zip(indexes, self.stores, strict=True)
         ]
         self._heap = HeapCollapser()
-        self._heap_check_count = 0 if len(self.nodes) >= _MIN_HUGE_HEAP_NODE_COUNT else UNLIMITED
+        is_large = len(run_config.plan.nodes) >= _MIN_HUGE_HEAP_NODE_COUNT
+        self._heap_check_count = 0 if is_large else UNLIMITED
+
+    def take_ledger_rows(self) -> list[bytes]:
+        return [store.take_ledger_rows() for store in self.stores]
+
+    def list_counters(self) -> list[NodeCounters]:
+        return [
+            NodeCounters(
+                node.agent.delivery.delivered_count,
+                node.agent.delivery.delivered_size,
+                node.agent.custodian.budget.used,
+                node.context.ledger.miss_count,
+            )
+            for node in self.nodes
+        ]
+
+    def close(self) -> list[bytes]:
+        for node in self.nodes:
+            node.close(self.now)
+        return [store.get_ledger_rows() for store in self.stores]
+
+    def _run_event(self, position: int, time: int) -> int:
+        """Process the event of `nodes[position]` at `time`, and return the time of its next one."""
+        node = self.nodes[position]
+        node.run_event(time)
+        self.event_count += 1
+        self._flush_node(node)
+        if node.has_crashed:
+            self.stores[position].close()
+            node = self.nodes[position] = node.create_successor(self.stores[position])
+        return node.get_next_time()
+
+    def _collapse_heap_if_due(self) -> None:
+        if self.event_count >= self._heap_check_count:
+            self._heap_check_count += _HEAP_CHECK_INTERVAL
+            self._heap.collapse_if_grown()
+
+    def _flush_node(self, node: EmulatedNode) -> None:
+        committer = node.committer
+        if node.outbox:
+            if self._syncs_frames and _needs_sync(node):
+                committer.write_commit(node.now, True)
+            for peer, frame, data in node.outbox:
+                assert not isinstance(data, list), "only node processes send file ranges"
+                self._send_frame(node.index, peer, frame, data)
+            node.outbox = []
+        if committer.is_write_due():
+            committer.write_commit(node.now, not self._syncs_frames)
+
+    def _send_frame(self, sender: int, peer: int, frame: Frame, data: memoryview | None) -> None:
+        raise NotImplementedError
+
+
+class Simulation(LocalDriver):
+    """All nodes on one event queue.
+
+    Frames wait for syncs only if the caller supplies `stores`, as it must for `restart_node`.
+    """
+
+    def __init__(self, run_config: RunConfig, stores: list[MemoryStore] | None = None) -> None:
+        super().__init__(run_config, list(range(len(run_config.plan.nodes))), stores)
+        self._frame_count = 0
         self._queue = Scheduler(0)
         self._wakeups = [Timer() for _ in self.nodes]  # their `order` is the node index
         for node in self.nodes:
@@ -51,7 +148,6 @@ class Simulation:
             self._queue.insert_timer(wakeup, time, index)
 
     def run_until(self, end: int) -> None:
-        """Process all events up to and including plan time `end`."""
         with use_replay_thresholds(len(self.nodes)):
             self._run_events(end)
 
@@ -59,23 +155,13 @@ class Simulation:
         queue = self._queue
         lookahead: int = self._run_config.settings.processing_delay
         while not queue.is_empty() and queue.get_next_deadline() <= end:
-            time = queue.get_next_deadline()
+            limit = min(queue.get_next_deadline() + lookahead, end + 1)
             index = queue.pop_timer().order
-            node = self.nodes[index]
-            limit = min(time + lookahead, end + 1)
-            time = node.get_next_time()
+            time = self.nodes[index].get_next_time()
             while time < limit:
-                node.run_event(time)
-                self.event_count += 1
-                self._flush_node(node)
-                if node.has_crashed:
-                    self.stores[index].close()
-                    node = self.nodes[index] = node.create_successor(self.stores[index])
-                time = node.get_next_time()
+                time = self._run_event(index, time)
             self.schedule_node(index, time)
-            if self.event_count >= self._heap_check_count:
-                self._heap_check_count += _HEAP_CHECK_INTERVAL
-                self._heap.collapse_if_grown()
+            self._collapse_heap_if_due()
         self.now = end
 
     def restart_node(self, index: int) -> None:
@@ -88,25 +174,10 @@ class Simulation:
             node.set_earliest_send_time(peer, self.now)
         self.schedule_node(index, node.get_next_time())
 
-    def close(self) -> list[bytes]:
-        """End the run at the current time and return each node's ledger rows."""
-        for node in self.nodes:
-            node.close(self.now)
-        return [store.get_ledger_rows() for store in self.stores]
-
-    def _flush_node(self, node: EmulatedNode) -> None:
-        committer = node.committer
-        if node.outbox:
-            if self._syncs_frames and _needs_sync(node):
-                committer.write_commit(node.now, True)
-            for peer, frame, data in node.outbox:
-                assert not isinstance(data, list), "only node processes send file ranges"
-                self._frame_count += 1
-                self.nodes[peer].receive_frame(node.index, frame, data, self._frame_count)
-                self.schedule_node(peer, frame.time)
-            node.outbox = []
-        if committer.is_write_due():
-            committer.write_commit(node.now, not self._syncs_frames)
+    def _send_frame(self, sender: int, peer: int, frame: Frame, data: memoryview | None) -> None:
+        self._frame_count += 1
+        self.nodes[peer].receive_frame(sender, frame, data, self._frame_count)
+        self.schedule_node(peer, frame.time)
 
 
 def run_in_process(run_config: RunConfig) -> list[bytes]:

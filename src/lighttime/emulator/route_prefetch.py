@@ -1,11 +1,10 @@
 """Builds the host's shared cost tables ahead of plan time, so that no event waits for one."""
 
-import os
 import time
 from typing import Final
 
-from lighttime.emulator.sync.table import SyncTable
 from lighttime.plan.constants import MINUTE
+from lighttime.plan.model import IntArray
 from lighttime.protocol.routing.cost_tables import MAX_LOOKAHEAD, CostTables
 from lighttime.scenario.run_config import RunConfig
 
@@ -17,8 +16,7 @@ _STEP_TIME: Final = 5 * MINUTE
 _POLL_SECONDS: Final = 0.05
 
 
-def count_prefetchers(run_config: RunConfig) -> int:
-    core_count = len(os.sched_getaffinity(0))
+def count_prefetchers(run_config: RunConfig, core_count: int) -> int:
     is_large = len(run_config.plan.nodes) >= _MIN_NODE_COUNT and core_count >= _MIN_CORE_COUNT
     if not is_large or "targets" not in run_config.routing_tables:
         return 0
@@ -26,16 +24,15 @@ def count_prefetchers(run_config: RunConfig) -> int:
 
 
 def prefetch_cost_tables(
-    run_config: RunConfig, table: SyncTable, nodes: list[int], part: int
+    run_config: RunConfig, progress_times: IntArray, nodes: list[int], part_count: int, part: int
 ) -> None:
     """Build one `part` of the tables for `nodes` until killed. No result depends on it."""
     tables = CostTables(
         run_config.routing_tables, run_config.settings.processing_delay, keeps_workspace=True
     )
-    part_count = count_prefetchers(run_config)
     start = 0
     while True:
-        plan_time = int(table.progress_times.min())
+        plan_time = int(progress_times.min())
         start = max(start, plan_time)
         if start < min(plan_time + _LEAD_TIME, run_config.plan.end):
             targets = tables.select_targets(nodes, part, part_count)

@@ -1,18 +1,28 @@
 """The resource limits of this process's control group."""
 
 import contextlib
+import os
 import re
+from collections.abc import Iterator
 from pathlib import Path
 
 from lighttime.plan.constants import UNLIMITED
 
 
-def get_cgroup_limit(file_name: str) -> int:
-    """Return the least first field of `file_name` in this cgroup (v2) and its ancestors."""
-    limit = UNLIMITED
+def _read_limits(file_name: str) -> Iterator[list[int]]:
+    """Yield the fields of `file_name` in this cgroup (v2) and its ancestors, where it is a limit."""
     if match := re.search(r"^0::/(.*)$", Path("/proc/self/cgroup").read_text(), re.MULTILINE):
         for cgroup in (Path(match[1]), *Path(match[1]).parents):
             with contextlib.suppress(OSError, ValueError):  # no such controller, or "max"
-                text = Path("/sys/fs/cgroup", cgroup, file_name).read_text()
-                limit = min(limit, int(text.partition(" ")[0]))
-    return limit
+                yield [*map(int, Path("/sys/fs/cgroup", cgroup, file_name).read_text().split())]
+
+
+def get_cgroup_limit(file_name: str) -> int:
+    """Return the least first field of `file_name` in this cgroup (v2) and its ancestors."""
+    return min((fields[0] for fields in _read_limits(file_name)), default=UNLIMITED)
+
+
+def count_usable_cores() -> int:
+    """Return the number of cores that this process's affinity and CPU quota permit."""
+    counts = [max(1, quota // period) for quota, period in _read_limits("cpu.max")]
+    return min([len(os.sched_getaffinity(0)), *counts])

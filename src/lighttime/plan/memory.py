@@ -19,6 +19,12 @@ def get_resident_bytes(pid: int) -> int:
     return 0
 
 
+def get_anonymous_bytes() -> int:
+    """Return the resident bytes of this process, without mapped files and shared memory."""
+    _, resident_count, shared_count, *_ = map(int, Path("/proc/self/statm").read_text().split())
+    return (resident_count - shared_count) * mmap.PAGESIZE
+
+
 def release_free_memory() -> None:
     """Return the free pages of the heap to the kernel."""
     with suppress(AttributeError):

@@ -34,13 +34,13 @@ from lighttime.cluster.placement.layout import (
     choose_mirror_host,
     strip_launcher_keys,
 )
-from lighttime.cluster.placement.load import LoadForecast
 from lighttime.cluster.placement.mirrors import place_mirrored_nodes
 from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
 from lighttime.cluster.remote.bootstrap import reach_daemons
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
+from lighttime.emulator.load_forecast import LoadForecast
 from lighttime.plan.directory_pin import pin_directory
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree

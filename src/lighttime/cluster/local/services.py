@@ -1,5 +1,6 @@
 """The bodies of the processes that a supervisor forks."""
 
+import os
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -124,10 +125,12 @@ class HostServices:
     def list_workers(self) -> list[tuple[str, Callable[[], None]]]:
         """Return the name and body of each background process. No result depends on them."""
         nodes = self._layout.get_nodes(self._host)
-        prefetch_part = partial(prefetch_cost_tables, self._run_config, self._table, nodes)
+        part_count = count_prefetchers(self._run_config, len(os.sched_getaffinity(0)))
+        prefetch_part = partial(
+            prefetch_cost_tables, self._run_config, self._table.progress_times, nodes, part_count
+        )
         workers: list[tuple[str, Callable[[], None]]] = [
-            ("prefetcher", partial(prefetch_part, part))
-            for part in range(count_prefetchers(self._run_config))
+            ("prefetcher", partial(prefetch_part, part)) for part in range(part_count)
         ]
         if self._run_config.speed is None or self._run_config.fast_forward:
             workers.append(

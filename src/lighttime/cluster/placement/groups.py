@@ -5,8 +5,8 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.cluster.placement.load import LoadForecast
 from lighttime.cluster.placement.nodes import place_nodes
+from lighttime.emulator.load_forecast import LoadForecast
 from lighttime.plan.constants import MAX_SHORT_DELAY
 from lighttime.plan.model import Plan
 

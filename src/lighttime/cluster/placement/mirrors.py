@@ -7,8 +7,8 @@ mirrors get hosts without nodes as far as the other hosts have capacity to spare
 
 from typing import Final
 
-from lighttime.cluster.placement.load import LoadForecast
 from lighttime.cluster.placement.nodes import MAX_IMBALANCE, place_nodes
+from lighttime.emulator.load_forecast import LoadForecast
 
 MAX_RESERVED_HOST_COUNT: Final = 2
 # After a reservation, the load per weight of the other hosts relative to that of the group's host.

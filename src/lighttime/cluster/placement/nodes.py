@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.cluster.placement.load import Graph, LoadForecast
+from lighttime.emulator.load_forecast import Graph, LoadForecast, pack_loads
 from lighttime.plan.model import FloatArray, IntArray
 
 MAX_IMBALANCE: Final = 1.15  # the limit on a host's load, relative to its share
@@ -53,16 +53,6 @@ def _propagate_labels(
     return np.array(labels, dtype=np.int64)
 
 
-def _pack_vertices(graph: Graph, load: FloatArray, shares: FloatArray) -> IntArray:
-    """Assign vertices, heaviest first, to the host that then has the least relative load."""
-    hosts = np.zeros(len(graph), dtype=np.int64)
-    totals = np.zeros(len(shares))
-    for vertex in np.argsort(-load, kind="stable"):
-        hosts[vertex] = np.argmin((totals + load[vertex]) / shares)
-        totals[hosts[vertex]] += load[vertex]
-    return hosts
-
-
 def _partition_graph(graph: Graph, load: FloatArray, shares: FloatArray) -> IntArray:
     """Multilevel partitioning: cluster, partition the contracted graph, then refine."""
     cluster_limits = np.full(len(graph), shares.min() * MAX_IMBALANCE)
@@ -72,7 +62,7 @@ def _partition_graph(graph: Graph, load: FloatArray, shares: FloatArray) -> IntA
         cluster_load = np.bincount(clusters, load).astype(np.float64)
         hosts = _partition_graph(_contract_graph(graph, clusters), cluster_load, shares)[clusters]
     else:
-        hosts = _pack_vertices(graph, load, shares)
+        hosts = pack_loads(load, shares)
     limits = shares * MAX_IMBALANCE
     return _propagate_labels(graph, load, _shed_overload(graph, load, hosts, limits), limits)
 

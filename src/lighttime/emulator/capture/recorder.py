@@ -7,7 +7,7 @@ from urllib.parse import quote
 
 from lighttime.emulator.block_layout import BlockLayout
 from lighttime.emulator.capture.pcap_file import MAX_CAPTURE_SOURCE_SIZE, CaptureFile, sync_capture
-from lighttime.emulator.in_process import Simulation
+from lighttime.emulator.in_process import LocalDriver
 from lighttime.emulator.node import EmulatedNode
 from lighttime.plan.file_system import MAX_NAME_SIZE, shorten_name
 from lighttime.plan.model import Plan
@@ -132,10 +132,10 @@ def capture_node(
         get_node().burst_observer = observer.record_burst
 
 
-def capture_simulation(simulation: Simulation, run_config: RunConfig, directory: Path) -> None:
-    def get_node(index: int) -> EmulatedNode:
-        return simulation.nodes[index]
+def capture_simulation(simulation: LocalDriver, run_config: RunConfig, directory: Path) -> None:
+    def get_node(position: int) -> EmulatedNode:
+        return simulation.nodes[position]
 
-    for node in simulation.nodes:
+    for position, node in enumerate(simulation.nodes):
         delete_captures(run_config, node.index, directory)
-        capture_node(partial(get_node, node.index), run_config, directory)
+        capture_node(partial(get_node, position), run_config, directory)

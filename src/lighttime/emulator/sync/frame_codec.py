@@ -33,6 +33,12 @@ def write_frame(writer: BytesWriter, frame: Frame) -> None:
     write_i64_le(writer, frame.sender_lag)
 
 
+def write_payload(writer: BytesWriter, data: memoryview | None) -> None:
+    writer.append(data is not None)
+    if data is not None:
+        _write_bytes(writer, data.tobytes())
+
+
 def _write_segment(writer: BytesWriter, segment: Segment) -> None:
     writer.append(segment.type)
     write_i64_le(writer, segment.serial)
@@ -136,6 +142,12 @@ class FrameReader:
             self._read_pieces() if self._read_byte() else None,
             self._read_i64(),
         )
+
+    def read_payload(self) -> memoryview | None:
+        return memoryview(self._read_bytes()) if self._read_byte() else None
+
+    def is_at_end(self) -> bool:
+        return self._offset == len(self._data)
 
     def _read_segment(self) -> Segment:
         segment = Segment(self._read_byte(), self._read_i64())

@@ -5,6 +5,7 @@ The constants were measured on eight-core VMs (journal/scale-out.md). Only their
 
 import math
 from collections import defaultdict
+from functools import cached_property
 from typing import Final
 
 import numpy as np
@@ -42,6 +43,16 @@ def _sum_at_ends(sources: IntArray, targets: IntArray, values: FloatArray, size:
     return totals.astype(np.float64)
 
 
+def pack_loads(loads: FloatArray, shares: FloatArray) -> IntArray:
+    """Assign `loads`, largest first, to the index of `shares` that then has the least of its share."""
+    indexes = np.zeros(len(loads), dtype=np.int64)
+    totals = np.zeros(len(shares))
+    for item in np.argsort(-loads, kind="stable"):
+        indexes[item] = np.argmin((totals + loads[item]) / shares)
+        totals[indexes[item]] += loads[item]
+    return indexes
+
+
 class LoadForecast:
     def __init__(self, run_config: RunConfig) -> None:
         plan = self.plan = run_config.plan
@@ -70,7 +81,6 @@ class LoadForecast:
             + _sum_at_ends(plan.link_source, plan.link_destination, link_seconds, node_count)
         )
         self.node_shares: FloatArray = self.node_seconds / self.node_seconds.sum()
-        self.graph = self._build_graph()
 
     def estimate_run_seconds(self, node_hosts: list[int], host_weights: list[float]) -> float:
         """Return the wall time of a placement on hosts with `host_weights` reference cores."""
@@ -107,8 +117,9 @@ class LoadForecast:
             round_count += step * min(max_rate, event_rates[is_open][rates > max_rate / 2].sum())
         return round_count
 
-    def _build_graph(self) -> Graph:
-        """Weigh each pair of nodes with the seconds that it costs to separate them."""
+    @cached_property
+    def graph(self) -> Graph:
+        """Each pair of nodes, weighted with the seconds that it costs to separate them."""
         plan = self.plan
         # All cut links share a round, so each is charged a part of it.
         round_seconds = _ROUND_SECONDS / len(plan.nodes)
