@@ -2,9 +2,12 @@
 
 import ctypes
 import mmap
+import re
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
+
+from lighttime.plan.cgroup import get_cgroup_limit
 
 _M_TRIM_THRESHOLD: Final = -1
 _M_TOP_PAD: Final = -2
@@ -23,6 +26,12 @@ def get_anonymous_bytes() -> int:
     """Return the resident bytes of this process, without mapped files and shared memory."""
     _, resident_count, shared_count, *_ = map(int, Path("/proc/self/statm").read_text().split())
     return (resident_count - shared_count) * mmap.PAGESIZE
+
+
+def get_available_bytes() -> int:
+    """Return the memory and swap space that new processes can use."""
+    sizes = re.findall(r"(?:MemAvailable|SwapFree): *(\d+)", Path("/proc/meminfo").read_text())
+    return min(1024 * sum(map(int, sizes)), get_cgroup_limit("memory.max"))
 
 
 def release_free_memory() -> None:
