@@ -152,6 +152,7 @@ def run_scenario(
     overrides: Mapping[str, object] | None = None,
     hosts: Path | str | None = None,
     in_process: bool = False,
+    job_count: int | None = None,
     preflight: bool = True,
     progress: bool = False,
 ) -> Run:
@@ -192,7 +193,7 @@ def run_scenario(
     return _launch_run(
         run_directory or choose_run_directory(scenario.name),
         lambda launcher: launcher.start_run(
-            run_config, hosts_file, in_process=in_process, preflight=preflight
+            run_config, hosts_file, in_process=in_process, job_count=job_count, preflight=preflight
         ),
         progress,
     )

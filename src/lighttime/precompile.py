@@ -4,6 +4,7 @@
 """
 
 from lighttime.emulator.node_process import warm_up
+from lighttime.emulator.shards import round_kernels
 from lighttime.emulator.smoke_test import find_undelivered_flows
 from lighttime.plan.constants import HOUR, SECOND
 from lighttime.plan.model import Endpoint, Flow, Node
@@ -23,6 +24,7 @@ def compile_kernels() -> None:
     flow = Flow("flow", source, destination, source, 0, 4 * SECOND, SECOND, 1000, HOUR)
     plan, settings = build_plan(nodes, build_contact_list(contacts), [flow], HOUR), Settings()
     warm_up()
+    round_kernels.warm_up()
     ArrivalFinder(plan, settings).list_arrivals(0, 0)
     compute_path_bound(plan, settings)
     find_undelivered_flows(plan, settings)

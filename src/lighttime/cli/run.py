@@ -47,8 +47,13 @@ def run_command(
     require_delivery: RequireDeliveryOption = False,
     require_on_time: RequireOnTimeOption = False,
     in_process: Annotated[
-        bool, typer.Option("--in-process", help="Run all nodes in one process, stores in memory.")
+        bool,
+        typer.Option("--in-process", help="Run many nodes per process, with stores in memory."),
     ] = False,
+    job_count: Annotated[
+        int | None,
+        typer.Option("--jobs", min=1, help="Processes of --in-process (default: by plan size)."),
+    ] = None,
     preflight: Annotated[
         bool, typer.Option(help="Check descriptors, processes, memory and disk first.")
     ] = True,
@@ -122,7 +127,11 @@ def run_command(
         launch_and_report(
             Launcher(run_directory, start_time=start_time, spare_supervisor=supervisor),
             lambda launcher: launcher.start_run(
-                run_configs.pop(), hosts_file, in_process=in_process, preflight=preflight
+                run_configs.pop(),
+                hosts_file,
+                in_process=in_process,
+                job_count=job_count,
+                preflight=preflight,
             ),
             require_delivery,
             require_on_time,

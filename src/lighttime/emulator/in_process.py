@@ -1,7 +1,8 @@
 """The in-process driver: many nodes in one process, with stores in memory."""
 
-from typing import Final, NamedTuple
+from typing import Final
 
+from lighttime.emulator.driver import NodeCounters
 from lighttime.emulator.frame import Frame, carries_signal
 from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger.schema import FAILED_PROCESS
@@ -25,47 +26,14 @@ def _needs_sync(node: EmulatedNode) -> bool:
     )
 
 
-class NodeCounters(NamedTuple):
-    delivered_count: int
-    delivered_bytes: int
-    stored_bytes: int
-    miss_count: int  # see `LedgerWriter.miss_count`
-
-
-class Driver:
-    """An in-process replay. Its lists have one entry for each of its nodes, by ascending index."""
-
-    def __init__(self) -> None:
-        self.now = 0
-
-    def run_until(self, end: int) -> None:
-        """Process all events up to and including plan time `end`."""
-        raise NotImplementedError
-
-    def take_ledger_rows(self) -> list[bytes]:
-        """Return and forget the rows that the nodes have written to their stores."""
-        raise NotImplementedError
-
-    def list_counters(self) -> list[NodeCounters]:
-        raise NotImplementedError
-
-    def get_child_memory(self) -> int:
-        """Return the bytes of memory that the replay occupies in other processes."""
-        return 0
-
-    def close(self) -> list[bytes]:
-        """End the run at the current time and return each node's remaining ledger rows."""
-        raise NotImplementedError
-
-
-class LocalDriver(Driver):
-    """Runs the nodes `indexes` in this process. A subclass orders events and carries frames."""
+class LocalDriver:
+    """A `Driver` of the nodes `indexes`. A subclass orders their events and carries frames."""
 
     def __init__(
         self, run_config: RunConfig, indexes: list[int], stores: list[MemoryStore] | None
     ) -> None:
-        super().__init__()
         self._run_config = run_config
+        self.now = 0
         self.event_count = 0
         self._syncs_frames = stores is not None
         self.stores = stores or [MemoryStore() for _ in indexes]
@@ -90,6 +58,9 @@ class LocalDriver(Driver):
             )
             for node in self.nodes
         ]
+
+    def get_child_memory(self) -> int:
+        return 0
 
     def close(self) -> list[bytes]:
         for node in self.nodes:

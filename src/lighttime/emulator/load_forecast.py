@@ -44,7 +44,7 @@ def _sum_at_ends(sources: IntArray, targets: IntArray, values: FloatArray, size:
 
 
 def pack_loads(loads: FloatArray, shares: FloatArray) -> IntArray:
-    """Assign `loads`, largest first, to the index of `shares` that then has the least of its share."""
+    """Assign `loads`, largest first, to the index whose total is then least per `shares`."""
     indexes = np.zeros(len(loads), dtype=np.int64)
     totals = np.zeros(len(shares))
     for item in np.argsort(-loads, kind="stable"):

@@ -10,7 +10,7 @@ from lighttime.plan.constants import UNLIMITED
 
 
 def _read_limits(file_name: str) -> Iterator[list[int]]:
-    """Yield the fields of `file_name` in this cgroup (v2) and its ancestors, where it is a limit."""
+    """Yield the fields of `file_name` in this cgroup (v2) and each ancestor that has a limit."""
     if match := re.search(r"^0::/(.*)$", Path("/proc/self/cgroup").read_text(), re.MULTILINE):
         for cgroup in (Path(match[1]), *Path(match[1]).parents):
             with contextlib.suppress(OSError, ValueError):  # no such controller, or "max"

@@ -4,7 +4,7 @@ import os
 import shutil
 import time
 from collections.abc import Iterable
-from contextlib import closing
+from contextlib import ExitStack, closing, nullcontext
 from pathlib import Path
 from threading import Event
 from typing import Final
@@ -17,34 +17,23 @@ from lighttime.cluster.launch.monitor import StatusCallback
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.manifest import read_manifest, update_manifest
-from lighttime.emulator.capture.recorder import capture_simulation
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_RUNNING
-from lighttime.emulator.in_process import Simulation
-from lighttime.plan.constants import SECOND
+from lighttime.emulator.driver import Driver, list_step_ends
+from lighttime.emulator.shards.driver import count_useful_jobs, open_driver
+from lighttime.plan.cgroup import count_usable_cores
 from lighttime.plan.file_system import sync_tree
-from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.file_io import create_directory
 from lighttime.store.ledger_spool import LedgerSpool
 
 _SPOOL_DIRECTORY_NAME: Final = "spool"
-_MIN_STEP_COUNT: Final = 2000
-_MAX_STEP_DURATION: Final = 3600 * SECOND  # the ledger rows of a step are in memory
 _STATUS_INTERVAL_S: Final = 0.25
 
 
-def _read_statuses(simulation: Simulation, phase: int) -> list[NodeStatus]:
+def _read_statuses(driver: Driver, phase: int) -> list[NodeStatus]:
     return [
-        NodeStatus(
-            node=node.index,
-            pid=os.getpid(),
-            phase=phase,
-            plan_time=simulation.now,
-            delivered_count=node.agent.delivery.delivered_count,
-            delivered_bytes=node.agent.delivery.delivered_size,
-            stored_bytes=node.agent.custodian.budget.used,
-        )
-        for node in simulation.nodes
+        NodeStatus(node=node, pid=os.getpid(), phase=phase, plan_time=driver.now, **item._asdict())
+        for node, item in enumerate(driver.list_counters())
     ]
 
 
@@ -65,33 +54,35 @@ def _replay_plan(
     """Write each node's whole ledger to its spool, and return the statuses of the closed nodes."""
     directory, manifest = state.directory, read_manifest(state.directory)
     run_config = load_run_config(state.input_directory)
-    with use_replay_thresholds(len(spools)):
-        with defer_interrupts():
-            simulation = Simulation(run_config)
-        capture_simulation(simulation, run_config, state.capture_directory)
+    job_count = manifest.job_count or min(count_usable_cores(), count_useful_jobs(len(spools)))
+    # With several jobs, this process runs no compiled code, and must not wait for a paused shard.
+    guard_step = defer_interrupts if job_count == 1 else nullcontext
+    with ExitStack() as resources:
+        with guard_step():
+            driver = resources.enter_context(
+                open_driver(run_config, job_count, state.capture_directory)
+            )
         status_time = 0.0
-        step_count = max(_MIN_STEP_COUNT, manifest.plan_end // _MAX_STEP_DURATION)
-        for step in range(step_count + 1):
-            with defer_interrupts():
-                simulation.run_until(manifest.plan_end * step // step_count)
+        for end in 0, *list_step_ends(manifest.plan_end):
+            with guard_step():
+                driver.run_until(end)
             if time.monotonic() >= status_time:
-                ledgers = (store.take_ledger_rows() for store in simulation.stores)
-                _spool_ledgers(directory, spools, ledgers)
+                _spool_ledgers(directory, spools, driver.take_ledger_rows())
                 status_time = time.monotonic() + _STATUS_INTERVAL_S
                 if (
                     stop_requested.is_set()
                     or read_manifest(run_directory, state.run_id).is_stopping
                 ):
                     break
-                status = HostStatus(epoch=0, nodes=_read_statuses(simulation, PHASE_RUNNING))
+                status = HostStatus(epoch=0, nodes=_read_statuses(driver, PHASE_RUNNING))
                 state.write_snapshot(status.nodes)
                 on_status(build_run_status(run_directory, manifest, [status]))
-        with defer_interrupts():
-            last_rows = simulation.close()
+        with guard_step():
+            last_rows = driver.close()
     for spool, rows in zip(spools, last_rows, strict=True):
         spool.add_rows(rows)
         retry_on_full_disk(directory, spool.write_rows)
-    return _read_statuses(simulation, PHASE_CLOSED)
+    return _read_statuses(driver, PHASE_CLOSED)
 
 
 def simulate_run(

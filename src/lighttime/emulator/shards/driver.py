@@ -14,7 +14,8 @@ from typing import Final, NoReturn
 import numpy as np
 
 from lighttime.emulator.capture.recorder import capture_simulation
-from lighttime.emulator.in_process import Driver, NodeCounters, Simulation
+from lighttime.emulator.driver import Driver, NodeCounters
+from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.load_forecast import LoadForecast, pack_loads
 from lighttime.emulator.route_prefetch import count_prefetchers
 from lighttime.emulator.shards.mailbox import Mailbox
@@ -24,10 +25,16 @@ from lighttime.scenario.run_config import RunConfig
 
 _SERVER_MODULE: Final = "lighttime.emulator.shards.server"
 _EXIT_TIMEOUT: Final = 10  # seconds
+_MIN_NODES_PER_JOB: Final = 25  # with fewer, another core gains little (journal/shards.md)
 
 
 class ShardError(ChildProcessError):
     """A process of a sharded replay has ended, for example because the kernel lacked memory."""
+
+
+def count_useful_jobs(node_count: int) -> int:
+    """Return the most cores that make a replay of `node_count` nodes faster."""
+    return max(1, node_count // _MIN_NODES_PER_JOB)
 
 
 def _end_server(server: subprocess.Popen[bytes]) -> None:
@@ -39,8 +46,8 @@ def _end_server(server: subprocess.Popen[bytes]) -> None:
         server.wait()
 
 
-class ShardedDriver(Driver):
-    """Runs the nodes in `job_count` processes, which end with `resources` or the calling thread.
+class ShardedDriver:
+    """A `Driver` with `job_count` processes, which end with `resources` or the calling thread.
 
     `run_until` returns once the shards have finished the previous call, so that they work while the
     caller does. Until `close`, the rows and counters are therefore one call behind.
@@ -53,7 +60,7 @@ class ShardedDriver(Driver):
         job_count: int,
         capture_directory: Path | None = None,
     ) -> None:
-        super().__init__()
+        self.now = 0
         node_count = len(run_config.plan.nodes)
         prefetcher_count = count_prefetchers(run_config, job_count)
         prefetcher_count = int(os.environ.get("SHARD_PREFETCH", prefetcher_count))
@@ -131,7 +138,9 @@ class ShardedDriver(Driver):
                 if isinstance(reply, Exception):
                     raise reply
         self.replies = [replies[connection] for connection in self._connections]
-        for nodes, mailbox, reply in zip(self._shard_nodes, self._mailboxes, self.replies):
+        for nodes, mailbox, reply in zip(
+            self._shard_nodes, self._mailboxes, self.replies, strict=True
+        ):
             offset = 0
             for node, size in zip(nodes, reply.row_sizes, strict=True):
                 if size:

@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from lighttime.emulator.in_process import NodeCounters
+from lighttime.emulator.driver import NodeCounters
 from lighttime.emulator.shards.mailbox import Mailbox
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig

@@ -23,7 +23,13 @@ from lighttime.emulator.node_process import warm_up
 from lighttime.emulator.route_prefetch import prefetch_cost_tables
 from lighttime.emulator.shards import round_kernels
 from lighttime.emulator.shards.mailbox import Mailbox
-from lighttime.emulator.shards.messages import CLOSE, SIGNAL_STATUS, ShardLoad, ShardReply, ShardRequest
+from lighttime.emulator.shards.messages import (
+    CLOSE,
+    SIGNAL_STATUS,
+    ShardLoad,
+    ShardReply,
+    ShardRequest,
+)
 from lighttime.emulator.shards.shard import Shard
 from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.lookahead import build_contact_graph
