@@ -27,6 +27,7 @@ class Manifest(msgspec.Struct, frozen=True):
     origin: Origin = Origin()
     traffic_end: int = 0  # no flow submits after this plan time
     in_process: bool = False
+    job_count: int | None = None  # the processes of an in-process run, if the user chose them
     key_file: str = ""
     has_started: bool = False  # every node has been running, in any epoch
     is_deployed: bool = True  # False until a launcher may have started the nodes of this epoch

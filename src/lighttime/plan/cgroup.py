@@ -1,12 +1,14 @@
-"""The resource limits of this process's control group."""
+"""The resource limits of this process: those of its control group, and `--jobs`."""
 
 import contextlib
 import os
 import re
 from collections.abc import Iterator
+from numbers import Integral
 from pathlib import Path
 
 from lighttime.plan.constants import UNLIMITED
+from lighttime.plan.errors import InputError
 
 
 def _read_limits(file_name: str) -> Iterator[list[int]]:
@@ -26,3 +28,8 @@ def count_usable_cores() -> int:
     """Return the number of cores that this process's affinity and CPU quota permit."""
     counts = [max(1, quota // period) for quota, period in _read_limits("cpu.max")]
     return min([len(os.sched_getaffinity(0)), *counts])
+
+
+def check_job_count(job_count: int | None) -> None:
+    if job_count is not None and not (isinstance(job_count, Integral) and job_count >= 1):
+        raise InputError(f"job_count must be an integer, and at least 1: {job_count!r}")

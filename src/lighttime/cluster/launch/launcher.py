@@ -47,6 +47,7 @@ from lighttime.cluster.manifest import (
 )
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.plan.directory_pin import restore_paths
+from lighttime.plan.cgroup import check_job_count
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.memory import release_free_memory
@@ -90,10 +91,14 @@ class Launcher:
         hosts_file: HostsFile | None = None,
         *,
         in_process: bool = False,
+        job_count: int | None = None,
         preflight: bool = True,
     ) -> None:
         if in_process and (hosts_file or run_config.speed is not None):
             raise InputError("an in-process run can neither be paced nor use a hosts file")
+        check_job_count(job_count)
+        if job_count and not in_process:
+            raise InputError("--jobs needs --in-process; any other run has one process per node")
         provisioning.check_run_directory(self.run_directory)
         if hosts_file and run_config.speed is None:  # it has no voters
             hosts_file = replace(hosts_file, hosts=hosts_file.list_workers())
@@ -115,7 +120,9 @@ class Launcher:
             start_time = time.time() - (time.monotonic() - self.start_time)
             origin = provisioning.create_origin(self.run_directory, start_time)
             manifest = provisioning.create_manifest(run_config, layout, origin, hosts_file)
-            manifest = msgspec.structs.replace(manifest, in_process=in_process)
+            manifest = msgspec.structs.replace(
+                manifest, in_process=in_process, job_count=job_count and int(job_count)
+            )
             self._create_run_directory(resources, run_config, manifest)
             del run_config, plan, model  # hundreds of megabytes, which the run reads from disk
             release_free_memory()
