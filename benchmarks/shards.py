@@ -50,7 +50,7 @@ def time_driver(run_config: RunConfig, job_count: int, end: int) -> str:
         f"{line} busy={busy_seconds / event_count * 1e6:.1f}us/event rounds={loads[0].round_count} "
         f"waiting={sum(wait_shares) / len(loads):.0%} least={min(wait_shares):.0%} "
         f"early={sum(load.early_event_count for load in loads) / event_count:.0%} "
-        f"memory={driver.get_child_memory() / 1e9:.1f}GB"
+        f"memory={driver.get_child_usage().memory_bytes / 1e9:.1f}GB"
     )
 
 

@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from lighttime.emulator.in_process import run_in_process
+from lighttime.emulator.shards.driver import open_driver
 from lighttime.ledger import schema
 from lighttime.plan import plugins
 from lighttime.plan.constants import NEVER, SECOND
@@ -91,6 +93,15 @@ def test_spin_loss_model_loses_the_start_of_each_revolution():
     received_starts = first_starts & {r.start for r in run.select_records(schema.RECEIVE, node="b")}
     assert sorted(start // SECOND for start in received_starts) == list(range(3, 12))
     assert run.sum_field(schema.DELIVER) == 12
+
+
+def test_shards_load_the_plugins():
+    settings = ["routing.algorithm=fewest-hops", "timers.policy=backoff", "loss_model=spin"]
+    contacts = both_ways("a", "b", 0, 2000, 1e6, 1, 0.25) + both_ways("b", "c", 0, 2000)
+    run_config = make_run_config(contacts, [make_flow("a", "c", count=12)], settings=settings)
+    with open_driver(run_config, 2) as driver:
+        driver.run_until(run_config.plan.end)
+        assert driver.close() == run_in_process(run_config)
 
 
 def test_unknown_name_lists_the_installed_ones():

@@ -1,4 +1,4 @@
-"""Replays on node processes that stop at their first misses, and the corrections they indicate."""
+"""Replays that stop at their first misses, and the corrections they indicate."""
 
 import errno
 import shutil
@@ -6,17 +6,17 @@ import time
 
 import pytest
 
-from lighttime.analysis.metrics.first_misses import find_first_misses
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import load_settings
 from lighttime.replay.outcome import FirstMisses
-from lighttime.replay.simulation import ReplayLimits, TrialResult
+from lighttime.replay.runner import Observer
+from lighttime.replay.simulation import ReplayLimits, TrialResult, probe_replay
 from lighttime.replay.worker import Trial
 from lighttime.tuner.search.first_corrections import probe_corrections
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import SettingsSearch
 from lighttime.tuner.trials import processes
-from lighttime.tuner.trials.processes import ProcessDriver
+from lighttime.tuner.trials.processes import ProcessDriver, find_first_misses
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
 from tests.support.tuning import create_runner
@@ -25,20 +25,25 @@ CONTACTS = both_ways("a", "b", 3000, 3010)
 FLOW = make_flow("a", "b", count=20, size=10_000, interval=20, lifetime=5000)
 
 
-def test_run_stops_after_the_interval_of_its_first_miss(tmp_path):
+@pytest.mark.parametrize("job_count", [None, 1, 2])
+def test_run_stops_after_the_interval_of_its_first_miss(tmp_path, job_count):
     # One submission expires in the first interval. Each of the 63 others has 500 submissions.
     flows = [make_flow("a", "b", lifetime=10)]
     flows.append(make_flow("a", "b", start=30_000, count=63 * 500, interval=60, size=100))
     end = 64 * 30_000
     run_config = make_run_config(both_ways("a", "b", 100, end), flows, end=end)
-    result = ProcessDriver(tmp_path, 0, stops_at_miss=True).run_trial(run_config, ReplayLimits())
+    if job_count:
+        result = probe_replay(run_config, ReplayLimits(job_count=job_count))
+    else:
+        driver = ProcessDriver(tmp_path / "run", Observer(), stops_at_miss=True)
+        result = driver(run_config, ReplayLimits())
     assert (result.outcome, list(tmp_path.iterdir())) == (None, [])
     assert result.first_misses == FirstMisses(30_000 * SECOND, 0, 1, 0, 0)
 
 
 def test_timeout_removes_the_run(tmp_path):
     run_config = make_run_config(CONTACTS, [FLOW], payload_mode="virtual")
-    assert ProcessDriver(tmp_path, 0).run_trial(run_config, ReplayLimits(0)) == TrialResult()
+    assert ProcessDriver(tmp_path / "run", Observer())(run_config, ReplayLimits(0)) == TrialResult()
     assert not any(tmp_path.iterdir())
 
 
@@ -50,8 +55,9 @@ def test_full_disk_fails_only_the_trial_and_removes_its_run(tmp_path, monkeypatc
     monkeypatch.setattr(processes, "run_on_processes", fill_disk)
     scenario = make_scenario(CONTACTS, [FLOW])
     runner = create_runner(scenario)
-    runner.set_driver(ProcessDriver(tmp_path, 0))
-    assert runner.run_trials("", [Trial(scenario.settings, runner.model.own_sample)]) == [None]
+    trial = Trial(scenario.settings, runner.model.own_sample)
+    runner.run_on_driver("", trial, ProcessDriver(tmp_path / "run", Observer()), 60)
+    assert runner.run_trials("", [trial]) == [None]
     assert (runner.error_count, list(tmp_path.iterdir())) == (1, [])
 
 
@@ -73,7 +79,7 @@ def replayed_settings(monkeypatch):
     """Replace the node processes by in-process runs, and list their settings."""
     settings = []
 
-    def run_in_process(run_config, run_directory, seconds, on_warning, *, stops_at_miss):
+    def run_in_process(run_config, run_directory, seconds, observer, *, stops_at_miss):
         settings.append(run_config.settings)
         shutil.rmtree(run_directory, ignore_errors=True)
         create_run(run_directory, run_config)
@@ -89,7 +95,7 @@ def replayed_settings(monkeypatch):
         ([], [], 1),
         (["flows.*.lifetime=1000s"], ["lifetime"], 2),
         (["flows.*.lifetime=1000s", "nodes.a.storage=90kB"], ["lifetime", "storage"], 3),
-        (["ltp.max_sessions=1", "ltp.block_size=1kB", "processing_delay=5s"], None, 1),
+        (["ltp.max_sessions=1", "ltp.block_size=1kB", "processing_delay=5s"], None, 2),
     ],
 )
 def test_only_indicated_corrections_are_replayed(
@@ -98,10 +104,10 @@ def test_only_indicated_corrections_are_replayed(
     scenario = make_scenario(CONTACTS, [FLOW], end=6400)
     start = load_settings(None, [*assignments, "ltp.max_retries=12"])
     runner = create_runner(scenario)
-    runner.set_driver(ProcessDriver(tmp_path, 0))
+    driver = ProcessDriver(tmp_path / "run", Observer())
     runner.deadline = time.monotonic() + 6000
     search = SettingsSearch(runner, start, scenario.settings, FixedKeys(scenario.plan, []))
     for _ in range(2):  # the second call reads the log
-        corrections, _ = probe_corrections(runner, start, search.corrections)
+        corrections, _ = probe_corrections(runner, driver, start, search.corrections)
         groups = None if corrections is None else [change.group for change in corrections]
         assert (groups, len(replayed_settings)) == (expected_groups, replay_count)

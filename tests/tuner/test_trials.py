@@ -4,6 +4,7 @@ import time
 import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.emulator import driver
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
@@ -24,7 +25,7 @@ TRIALS = [Trial(Settings(), Sample(seed)) for seed in range(2)]
 
 def test_streamed_outcome_agrees_with_the_audit(monkeypatch):
     monkeypatch.setattr(simulation, "DRAIN_INTERVAL", 0)
-    monkeypatch.setattr(simulation, "STEP_COUNT", 100)
+    monkeypatch.setattr(driver, "_MIN_STEP_COUNT", 100)
     submissions = [(time, 100 + 37 * time) for time in range(0, 900, 7)]
     run_config = make_run_config(
         both_ways("a", "b", 0, 400, 1e6, 5, 0.02) + both_ways("a", "b", 800, 1500, 1e6, 5, 0.02),
@@ -68,11 +69,11 @@ def test_burst_limit_gives_the_same_answer_before_and_after_a_whole_replay():
 
 def test_fewer_trials_run_at_once_if_one_exceeds_its_share_of_the_memory(monkeypatch):
     monkeypatch.setattr(simulation, "DRAIN_INTERVAL", 0)
-    monkeypatch.setattr(simulation, "STEP_COUNT", 2)
+    monkeypatch.setattr(driver, "_MIN_STEP_COUNT", 2)
     runner = create_runner(make_relay_scenario(), 8, memory_bytes=1000)
     assert runner.run_trials("", TRIALS) == [None, None]
     assert (runner.worker_count, runner.error_count) == (1, 2)
-    monkeypatch.setattr(simulation, "_exceeds_memory", lambda limit: limit < 400)
+    monkeypatch.setattr(simulation, "_exceeds_memory", lambda _, limit: limit < 400)
     runner = create_runner(make_relay_scenario(), 8, memory_bytes=1000)
     assert all(runner.run_trials("", TRIALS))
     assert (runner.worker_count, runner.error_count) == (2, 0)

@@ -12,7 +12,7 @@ from lighttime.replay.runner import Observer
 from lighttime.replay.samples import Sample
 from lighttime.replay.worker import Trial
 from lighttime.scenario.writer import format_scenario, write_files
-from lighttime.tuner.confirmation import run_confirmation
+from lighttime.tuner.confirmation import PENDING_NAME, run_confirmation
 from lighttime.tuner.trials.processes import ProcessDriver
 from tests.support.commands import capture_command
 from tests.support.scenarios import make_fault
@@ -91,8 +91,7 @@ def test_bad_input_is_refused(run_tune, options, message):
 def test_trial_on_node_processes_equals_the_in_process_one(tmp_path):
     scenario, trial = make_relay_scenario(0.01, seed=1), Trial(Settings(), Sample(1))
     runner = create_runner(scenario)
-    runner.select_driver(trial, ProcessDriver(tmp_path, scenario.seed), max_seconds=0)
-    assert isinstance(runner.process_driver, ProcessDriver)
+    runner.run_on_driver("", trial, ProcessDriver(tmp_path / PENDING_NAME, Observer()), 600)
     assert (
         runner.run_trials("", [trial]) == create_runner(scenario).run_trials("", [trial]) != [None]
     )
@@ -101,12 +100,12 @@ def test_trial_on_node_processes_equals_the_in_process_one(tmp_path):
     observer.show_progress = lambda *_: pytest.fail("the trial's run was not reused")
     confirmation = run_confirmation(scenario, "lighttime", tmp_path, observer, 0, Settings())
     assert confirmation.summary.digest == replay_scenario(scenario, None).digest
-    assert len(list(tmp_path.iterdir())) == 2
+    assert len(list(tmp_path.iterdir())) == 1
 
 
-def test_finished_timing_replay_is_not_repeated(tmp_path):
+def test_finished_timing_replay_is_not_repeated():
     runner, trial = create_runner(make_relay_scenario()), Trial(Settings(), Sample(1))
-    runner.select_driver(trial, ProcessDriver(tmp_path, 0), max_seconds=6000)
+    runner.time_trial(trial)
     assert runner.get_result(trial).outcome.is_complete
 
 

@@ -1,12 +1,13 @@
 """What the commands that run trials share."""
 
 import contextlib
+import math
 import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import BrokenExecutor
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 from rich.console import Console
@@ -20,6 +21,8 @@ from lighttime.replay.runner import Observer
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 
+ESTIMATE_INTERVAL: Final = 30  # seconds without another line
+
 OutputOption = Annotated[
     Path, typer.Option("--out", metavar="DIR", help="Output directory; reuse it to resume.")
 ]
@@ -28,7 +31,7 @@ HostsOption = Annotated[
 ]
 JobsOption = Annotated[
     int | None,
-    typer.Option("--jobs", min=1, max=1024, help="Parallel trials per host (default: cores)."),
+    typer.Option("--jobs", min=1, max=1024, help="Cores to use per host (default: all)."),
 ]
 
 
@@ -40,6 +43,7 @@ class ConsoleObserver(Observer):
         self._task = progress.add_task("Analyzing the plan", total=1)
         self._start_time = time.monotonic()
         self._label = ""
+        self._line_time = self._start_time
 
     def show_progress(self, label: str, finished_count: int, total_count: int) -> None:
         if label != self._label:
@@ -49,8 +53,14 @@ class ConsoleObserver(Observer):
             self._task, description=label, completed=finished_count, total=total_count
         )
 
+    def show_estimate(self, share: float, remaining_seconds: float) -> None:
+        if time.monotonic() >= self._line_time + ESTIMATE_INTERVAL and share < 1:
+            minutes = math.ceil(remaining_seconds / 60)
+            self.show_message(f"{self._label}: {share:.0%} done, about {minutes:,} min left")
+
     def show_message(self, text: str) -> None:
-        seconds = time.monotonic() - self._start_time
+        self._line_time = time.monotonic()
+        seconds = self._line_time - self._start_time
         self._progress.console.out(f"[{seconds:4.0f} s] {text}", highlight=False)
 
 

@@ -15,6 +15,13 @@ class NodeCounters(NamedTuple):
     miss_count: int  # see `LedgerWriter.miss_count`
 
 
+class ChildUsage(NamedTuple):
+    """What a replay takes outside the calling process."""
+
+    memory_bytes: int = 0
+    cpu_seconds: float = 0  # without the time for which it has polled
+
+
 class Driver(Protocol):
     """Its lists have one entry for each node."""
 
@@ -28,8 +35,7 @@ class Driver(Protocol):
 
     def list_counters(self) -> list[NodeCounters]: ...
 
-    def get_child_memory(self) -> int:
-        """Return the bytes of memory that the replay occupies in other processes."""
+    def get_child_usage(self) -> ChildUsage: ...
 
     def close(self) -> list[bytes]:
         """End the run at `now`, and return the remaining ledger rows."""

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from lighttime.emulator.driver import NodeCounters
+from lighttime.emulator.driver import ChildUsage, NodeCounters
 from lighttime.emulator.frame import Frame, carries_signal
 from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger.schema import FAILED_PROCESS
@@ -59,8 +59,8 @@ class LocalDriver:
             for node in self.nodes
         ]
 
-    def get_child_memory(self) -> int:
-        return 0
+    def get_child_usage(self) -> ChildUsage:
+        return ChildUsage()
 
     def close(self) -> list[bytes]:
         for node in self.nodes:

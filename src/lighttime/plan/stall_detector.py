@@ -10,9 +10,23 @@ _MAX_POLL_SECONDS: Final = 2.0  # after a longer interval, the caller was probab
 _CPU_TIME_FIELDS: Final = slice(11, 13)  # utime and stime, counted after the process's name
 
 
+def _read_cpu_times(pid: int, includes_descendants: bool) -> list[bytes]:
+    times: list[bytes] = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        times += (
+            Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[_CPU_TIME_FIELDS]
+        )
+        if includes_descendants:
+            for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+                times += _read_cpu_times(int(child), True)
+    return times
+
+
 class StallDetector:
-    def __init__(self, pid: int) -> None:
-        self._path = Path(f"/proc/{pid}/stat")
+    """With `includes_descendants`, the process may wait for those of its main thread."""
+
+    def __init__(self, pid: int, *, includes_descendants: bool = False) -> None:
+        self._pid, self._includes_descendants = pid, includes_descendants
         self._cpu_times: list[bytes] = []
         self._poll_time = time.monotonic()
         self._idle_seconds = 0.0
@@ -21,8 +35,8 @@ class StallDetector:
         """Return whether the process has used no CPU time in the polls of `STALL_TIMEOUT`."""
         previous_time, self._poll_time = self._poll_time, time.monotonic()
         self._idle_seconds += min(_MAX_POLL_SECONDS, self._poll_time - previous_time)
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            cpu_times = self._path.read_bytes().rpartition(b")")[2].split()[_CPU_TIME_FIELDS]
-            if cpu_times != self._cpu_times:
+        if not self._includes_descendants or self._idle_seconds > STALL_TIMEOUT / 2:  # many files
+            cpu_times = _read_cpu_times(self._pid, self._includes_descendants)
+            if cpu_times and cpu_times != self._cpu_times:
                 self._cpu_times, self._idle_seconds = cpu_times, 0
         return self._idle_seconds > STALL_TIMEOUT

@@ -23,7 +23,7 @@ def _serve_trials(connection: Connection) -> None:
     model = connection.recv()
     while True:
         trial, limits = connection.recv()
-        connection.send(worker.run_trial(model, trial, None, limits))
+        connection.send(worker.run_trial(model, trial, None, limits, connection.send))
 
 
 def _run_worker(descriptor: int) -> None:

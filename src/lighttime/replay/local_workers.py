@@ -14,6 +14,8 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
 from multiprocessing.connection import Connection
 from typing import Any, Final, NamedTuple
 
@@ -71,15 +73,17 @@ def _kill_process(pid: int) -> None:
         os.kill(pid, signal.SIGKILL)
 
 
-def _receive_message(connection: Connection, pid: int, cancel_event: threading.Event) -> Any:
+def _receive_message(
+    connection: Connection, pid: int, cancel_event: threading.Event, has_shards: bool = False
+) -> Any:
     """Kill process `pid`, which is to send the message or to fork its sender, if it stalls."""
-    detector = stall_detector.StallDetector(pid)
-    while not connection.poll(_POLL_INTERVAL):
-        if cancel_event.is_set():
-            raise CancelledError
+    detector = stall_detector.StallDetector(pid, includes_descendants=has_shards)
+    while not (cancel_event.is_set() or connection.poll(_POLL_INTERVAL)):
         if detector.is_stalled():
             _kill_process(pid)
             raise TimeoutError(f"process {pid} has stalled")
+    if cancel_event.is_set():
+        raise CancelledError
     return connection.recv()
 
 
@@ -95,6 +99,12 @@ def _start_worker(cancel_event: threading.Event) -> _Worker:
     return _Worker(connection, _receive_message(connection, server_pid, cancel_event))
 
 
+@dataclass
+class _Job:
+    cancel_event: threading.Event = field(default_factory=threading.Event)
+    progress: float = 0  # see `compute_progress`
+
+
 class LocalWorkers:
     """A trial whose worker dies, stalls or is killed ends with an exception."""
 
@@ -102,21 +112,24 @@ class LocalWorkers:
         self._model = model
         self._threads = ThreadPoolExecutor(worker_count)
         self._idle_workers: list[_Worker] = []
-        self._cancel_events: dict[Future[TrialResult], threading.Event] = {}
+        self._jobs: dict[Future[TrialResult], _Job] = {}
 
     def submit_trial(self, trial: Trial, limits: ReplayLimits) -> Future[TrialResult]:
-        cancel_event = threading.Event()
-        future = self._threads.submit(self._run_trial, trial, limits, cancel_event)
-        self._cancel_events[future] = cancel_event
-        future.add_done_callback(self._cancel_events.pop)
+        job = _Job()
+        future = self._threads.submit(self._run_trial, trial, limits, job)
+        self._jobs[future] = job
+        future.add_done_callback(self._jobs.pop)
         return future
 
     def kill_trial(self, future: Future[TrialResult]) -> None:
-        if cancel_event := self._cancel_events.get(future):
-            cancel_event.set()
+        if job := self._jobs.get(future):
+            job.cancel_event.set()
+
+    def get_progress(self, future: Future[TrialResult]) -> float:
+        return job.progress if (job := self._jobs.get(future)) else 1
 
     def close(self) -> None:
-        for future in self._cancel_events.copy():
+        for future in self._jobs.copy():
             self.kill_trial(future)
         self._threads.shutdown()
         self._close_idle_workers()
@@ -126,18 +139,18 @@ class LocalWorkers:
             while True:
                 self._idle_workers.pop().connection.close()
 
-    def _run_trial(
-        self, trial: Trial, limits: ReplayLimits, cancel_event: threading.Event
-    ) -> TrialResult:
+    def _run_trial(self, trial: Trial, limits: ReplayLimits, job: _Job) -> TrialResult:
         messages: list[object] = [(trial, limits)]
         try:
             worker = self._idle_workers.pop()
         except IndexError:
-            worker, messages = _start_worker(cancel_event), [sys.path, self._model, *messages]
+            worker, messages = _start_worker(job.cancel_event), [sys.path, self._model, *messages]
         try:
             for message in messages:
                 worker.connection.send(message)
-            result: TrialResult = _receive_message(worker.connection, worker.pid, cancel_event)
+            receive = partial(_receive_message, *worker, job.cancel_event, limits.job_count > 1)
+            while not isinstance(result := receive(), TrialResult):
+                job.progress = result
         except Exception as error:
             if isinstance(error, CancelledError | BlockingIOError):  # it is still alive
                 _kill_process(worker.pid)

@@ -23,7 +23,7 @@ from lighttime.plan.model import IntArray
 from lighttime.plan.submissions import SubmissionIndex
 from lighttime.replay.cancellations import CancelledSubmissions
 from lighttime.replay.deliveries import Deliveries
-from lighttime.replay.missed_traffic import MissedTrafficMeter
+from lighttime.replay.missed_traffic import MissedTrafficMeter, PrefixOutcome
 from lighttime.replay.outcome import ClassOutcome, Outcome, Pass, list_flow_classes
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.run_config import RunConfig
@@ -200,6 +200,12 @@ class OutcomeMeter:
             return None
         names = [flow.name for flow in self._plan.flows]
         return Deliveries.encode_times(names, self._offsets, self._delivery_times)
+
+    def build_prefix_outcome(self, end: int) -> PrefixOutcome | None:
+        """Return None if a delivery may be cancelled later, or if one was partial."""
+        if self._cancelled or self._partial_counts.any():
+            return None
+        return self._missed_traffic.measure_prefix(end)
 
     def build_outcome(self) -> Outcome:
         while self._deferred_deliveries:

@@ -7,7 +7,9 @@ import msgspec
 import numpy as np
 
 from lighttime.plan.arrays import expand_counts
+from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray, Plan
+from lighttime.plan.submissions import SubmissionIndex
 
 MAX_BIN_COUNT: Final = 1 << 16  # plus one per flow; with fewer submissions, each has its own bin
 MAX_RANGE_COUNT: Final = 64  # plus one per flow
@@ -22,10 +24,20 @@ class MissedRange(msgspec.Struct, frozen=True, array_like=True):
     hops: list[tuple[int, int]]  # each node and peer between which a missed one was forwarded
 
 
+class PrefixOutcome(msgspec.Struct, frozen=True):
+    """The submissions that were certainly due by plan time `end`, at which a replay ended."""
+
+    end: int
+    due_count: int
+    missed_count: int  # undelivered or late
+    first_miss_time: int  # one of those was due by then; NEVER if there is none
+
+
 class MissedTrafficMeter:
     """Counts in bins of consecutive submissions, so that its memory is bounded."""
 
     def __init__(self, plan: Plan) -> None:
+        self._plan = plan
         self._node_count = len(plan.nodes)
         counts = np.array([flow.count_submissions(plan.end) for flow in plan.flows], np.int64)
         self._bin_size = size = int(counts.sum()) // MAX_BIN_COUNT + 1
@@ -53,6 +65,20 @@ class MissedTrafficMeter:
         rows, offsets = expand_counts(self._find_bins(flows, first + count - 1) - first_bins + 1)
         keys = ((first_bins[rows] + offsets) * self._node_count + node[rows]) * self._node_count
         self._hop_keys.update(np.unique(keys + peer[rows]).tolist())
+
+    def measure_prefix(self, end: int) -> PrefixOutcome:
+        flows = self._plan.flows
+        times = SubmissionIndex(flows).find_submissions(self._flows, self._last).time
+        deadlines = np.array([flow.deadline for flow in flows], np.int64)  # the longest of each
+        due_times = times + deadlines[self._flows].clip(max=end + 1)
+        is_due = due_times <= end
+        missed_counts = self._missed_counts * is_due
+        return PrefixOutcome(
+            end,
+            int((self._last - self._first + 1)[is_due].sum()),
+            int(missed_counts.sum()),
+            int(due_times[missed_counts > 0].min(initial=NEVER)),
+        )
 
     def list_ranges(self) -> list[MissedRange]:
         """Return ranges that cover all missed submissions, split at the largest gaps."""

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Final, NamedTuple, Protocol
 
 from lighttime.plan.constants import UNLIMITED
 from lighttime.replay.simulation import ReplayLimits, TrialResult
@@ -18,6 +18,17 @@ class Host(Protocol):
         """Set `is_lost` until the host answers again."""
 
 
+class CoreRequest(NamedTuple):
+    """The cores for one trial. It gets more than `min_count` only if they would be idle."""
+
+    min_count: int = 1
+    max_count: int = 1  # takes precedence
+    trial_count: int | None = None  # it may take its share of the free cores among this many
+
+
+_ONE_CORE: Final = CoreRequest()
+
+
 @dataclass(eq=False)
 class WorkerPool:
     """This machine, an executor or a host."""
@@ -28,10 +39,24 @@ class WorkerPool:
     host: Host | None = None
     # Only local workers have this. They also end their stalled trials.
     kill_trial: Callable[[Future[TrialResult]], None] | None = None
-    running_loads: list[float] = field(default_factory=list)  # `Trial.load` of each running trial
+    get_progress: Callable[[Future[TrialResult]], float] = lambda _: 0  # 0 is unknown
+    # The processes per core of a trial with several cores. With 0, each trial has one core.
+    jobs_per_core: int = 0
+    reservations: list["Reservation"] = field(default_factory=list)
+
+    def count_free_cores(self) -> int:
+        return self.core_count - sum(item.core_count for item in self.reservations)
 
     def has_free_core(self) -> bool:
-        return len(self.running_loads) < self.core_count
+        return self.count_free_cores() > 0
+
+    def choose_core_count(self, request: CoreRequest, required_bytes: int) -> int:
+        if not self.jobs_per_core:
+            return 1
+        counts = [request.min_count, self.core_count // max(1, self.count_workers(required_bytes))]
+        if request.trial_count:
+            counts.append(self.count_free_cores() // request.trial_count)
+        return min(max(counts), request.max_count, self.core_count)
 
     def count_workers(self, required_bytes: int) -> int:
         return min(self.core_count, self.memory_bytes // required_bytes)
@@ -39,11 +64,19 @@ class WorkerPool:
 
 @dataclass(frozen=True)
 class Reservation:
-    """One core of `pool` and `memory_bytes` of its memory, for a trial with `load`."""
+    """Cores of `pool` and `memory_bytes` of its memory, for a trial with `load`."""
 
     pool: WorkerPool
     memory_bytes: int
     load: float
+    core_count: int = 1
+
+    @property
+    def job_count(self) -> int:
+        """The number of processes among which the trial's nodes are divided."""
+        if self.core_count == 1:
+            return 1
+        return min(self.pool.core_count, self.pool.jobs_per_core * self.core_count)
 
 
 class PoolAllocator:
@@ -62,23 +95,32 @@ class PoolAllocator:
     def has_free_core(self) -> bool:
         return any(pool.has_free_core() for pool in self._list_usable_pools())
 
-    def reserve_worker(self, load: float) -> Reservation | None:
+    def count_cores(self) -> int:
+        return sum(pool.core_count for pool in self._list_usable_pools())
+
+    def reserve_worker(self, load: float, request: CoreRequest = _ONE_CORE) -> Reservation | None:
         required_bytes = self._get_required_bytes(load)
         for pool in filter(WorkerPool.has_free_core, self._list_usable_pools()):
-            shares = [self._get_memory_share(pool, item) for item in (load, *pool.running_loads)]
-            if max(required_bytes, sum(shares)) <= pool.memory_bytes:
-                pool.running_loads.append(load)
-                return Reservation(pool, shares[0], load)
+            core_count = pool.choose_core_count(request, required_bytes)
+            share = self._get_memory_share(pool, load, core_count)
+            total_bytes = share + sum(
+                self._get_memory_share(pool, item.load, item.core_count)
+                for item in pool.reservations
+            )
+            has_memory = max(required_bytes, total_bytes) <= pool.memory_bytes
+            if has_memory and core_count <= pool.count_free_cores():
+                pool.reservations.append(Reservation(pool, share, load, core_count))
+                return pool.reservations[-1]
         return None
 
     def release_worker(self, reservation: Reservation) -> None:
-        reservation.pool.running_loads.remove(reservation.load)
+        reservation.pool.reservations.remove(reservation)
 
     def increase_required_memory(self, released: Reservation) -> bool:
         """Reserve more for trials of at least `released.load`. Return False if no pool has more."""
         pool, load = released.pool, released.load
         if pool.host:  # the trial did not fit beside the host's remaining ones
-            exceeded_bytes = pool.memory_bytes // (len(pool.running_loads) + 1)
+            exceeded_bytes = pool.memory_bytes // (len(pool.reservations) + 1)
             required_bytes = exceeded_bytes + 1
         else:
             exceeded_bytes = released.memory_bytes
@@ -88,9 +130,11 @@ class PoolAllocator:
         self._required_bytes[load] = max(self._required_bytes.get(load, 0), required_bytes)
         return True
 
-    def _get_memory_share(self, pool: WorkerPool, load: float) -> int:
-        """Trials that require equal memory get equal shares of all of the pool's memory."""
-        return pool.memory_bytes // max(1, pool.count_workers(self._get_required_bytes(load)))
+    def _get_memory_share(self, pool: WorkerPool, load: float, core_count: int) -> int:
+        """Trials that require equal memory and cores get equal shares of all of the memory."""
+        worker_count = pool.count_workers(self._get_required_bytes(load))
+        core_share = pool.memory_bytes * core_count // pool.core_count
+        return max(core_share, pool.memory_bytes // max(1, worker_count))
 
     def _list_usable_pools(self) -> list[WorkerPool]:
         remote_pools = [pool for pool in self._pools if pool.host and not pool.host.is_lost]

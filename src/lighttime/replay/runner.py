@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-import os
 import threading
 import time
 from collections import Counter, defaultdict
@@ -18,10 +17,11 @@ from concurrent.futures import (
 )
 from dataclasses import dataclass
 from itertools import count
-from numbers import Integral
 from pathlib import Path
 from typing import Final, TypeVar
 
+from lighttime.emulator.shards.driver import count_useful_jobs
+from lighttime.plan.cgroup import check_job_count, count_usable_cores
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.errors import InputError
 from lighttime.plan.memory import get_available_bytes
@@ -32,7 +32,8 @@ from lighttime.replay.log import TrialLog
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.pools import PoolAllocator, Reservation, WorkerPool
 from lighttime.replay.samples import Sample, SampleModel
-from lighttime.replay.simulation import MAX_TIMEOUT, ReplayLimits, TrialResult
+from lighttime.replay.simulation import MAX_TIMEOUT, ReplayLimits, TrialResult, probe_replay
+from lighttime.replay.trial_cost import TrialCost
 from lighttime.replay.worker import Trial, TrialDriver, list_trials
 from lighttime.scenario.changes import Change
 
@@ -40,7 +41,10 @@ MEMORY_SHARE: Final = 0.7  # of the available memory, for all local trials toget
 WORKER_BASE_MEMORY: Final = 400_000_000
 WORKER_MEMORY_PER_CONTACT: Final = 1000
 ABORT_TIMEOUT: Final = 2  # seconds after a deadline for which a batch awaits its aborted trials
-TIMING_SECONDS: Final = 10
+ABORT_SHARE: Final = 0.01  # of the time for which such a trial has run, if that is longer
+TIMING_SECONDS: Final = 20
+# Shards wait for each other about half of the time, in which those of other trials can run.
+JOBS_PER_CORE: Final = 2
 POLL_INTERVAL: Final = 0.2  # seconds between checks for a returned host, a deadline or a stop
 MAX_WORKER_FAILURE_COUNT: Final = 8  # per trial; more suggest that the trial itself is the cause
 # A trial on a host or an executor is duplicated once it has taken this multiple of the longest
@@ -56,6 +60,9 @@ class Observer:
 
     def show_progress(self, label: str, finished_count: int, total_count: int) -> None:
         pass
+
+    def show_estimate(self, share: float, remaining_seconds: float) -> None:
+        """Called often during long replays, with the share of the current batch that is done."""
 
     def show_message(self, text: str) -> None:
         pass
@@ -83,11 +90,9 @@ class InlineExecutor(Executor):
         return future
 
 
-def _run_call(
-    _index: int, model: SampleModel, trial: Trial, driver: TrialDriver | None, limits: ReplayLimits
-) -> TrialResult:
+def _run_call(_index: int, model: SampleModel, trial: Trial, limits: ReplayLimits) -> TrialResult:
     """Dask merges calls with equal arguments, so `_index` distinguishes a trial's copies."""
-    return worker.run_trial(model, trial, driver, limits)
+    return worker.run_trial(model, trial, None, limits)
 
 
 def create_pool(
@@ -95,12 +100,11 @@ def create_pool(
     executor: Executor,
     core_count: int = 1,
     memory_bytes: int = UNLIMITED,
-    driver: TrialDriver | None = None,
 ) -> WorkerPool:
     call_indexes = count()
 
     def submit_trial(trial: Trial, limits: ReplayLimits) -> Future[TrialResult]:
-        return executor.submit(_run_call, next(call_indexes), model, trial, driver, limits)
+        return executor.submit(_run_call, next(call_indexes), model, trial, limits)
 
     return WorkerPool(submit_trial, core_count, memory_bytes)
 
@@ -131,7 +135,7 @@ class TrialRunner:
     ) -> None:
         self.model = model
         self.observer = observer
-        self.process_driver: TrialDriver | None = None
+        self._cost = TrialCost(model.scenario.plan)
         self._log = log
         self._allocator = allocator
         self._is_inline = is_inline
@@ -142,7 +146,8 @@ class TrialRunner:
         self._max_seconds = 0.0  # the longest finished trial, from its submission
         self._failed_keys: set[str] = set()
         self._reused_keys: set[str] = set()
-        self._min_seconds = 0.0  # the shortest whole replay on node processes
+        self._needed_keys: set[str] = set()  # of the current batch; the others are speculative
+        self.min_trial_seconds = 0.0  # with less time left, no trial starts
         self.deadline = math.inf  # in monotonic time
         self.replay_count = 0
         self.last_error = ""  # of the failed trials that a batch needed
@@ -172,33 +177,30 @@ class TrialRunner:
     def get_result(self, trial: Trial) -> TrialResult:
         return self._log.results.get(self._log.compute_key(trial), TrialResult())
 
-    def select_driver(self, trial: Trial, driver: TrialDriver, max_seconds: float) -> None:
-        """Use `driver` if `trial` would take longer in-process than `max_seconds`."""
+    def estimate_seconds(self, trial_count: int) -> float:
+        """Return the least wall time for `trial_count` trials, if they can use all cores."""
+        return trial_count * self._cost.cpu_seconds / self._allocator.count_cores()
+
+    def time_trial(self, trial: Trial) -> float:
+        """Probe `trial` briefly on all cores, and return the estimated CPU seconds of a trial."""
         self.observer.show_progress("Timing a replay", 0, 1)
-        result = worker.run_trial(self.model, trial, None, ReplayLimits(TIMING_SECONDS))
-        if result.seconds * self.model.scenario.plan.end > max_seconds * result.plan_time:
-            self.set_driver(driver)
-        elif result.outcome and not self.get_result(trial).outcome:
+        node_count = len(self.model.scenario.plan.nodes)
+        job_count = min(self._allocator.count_cores(), count_useful_jobs(node_count))
+        limits = ReplayLimits(TIMING_SECONDS, job_count=job_count)
+        result = worker.run_trial(
+            self.model, trial, lambda config, _: probe_replay(config, limits), ReplayLimits()
+        )
+        self._cost.add_result(result, trial.load)
+        if (result.outcome or result.first_misses) and not self.get_result(trial).outcome:
             self._log_result(self._log.compute_key(trial), result)
+        return self._cost.cpu_seconds
 
-    def set_driver(self, driver: TrialDriver) -> None:
-        self.process_driver, self._is_inline = driver, True
-        self._allocator = PoolAllocator([create_pool(self.model, InlineExecutor(), driver=driver)])
-
-    def probe_trial(self, label: str, trial: Trial, seconds: float) -> TrialResult:
-        """Run `trial` on `process_driver` until its first misses, for at most `seconds`.
-
-        A logged result is reused unless it is a timeout, and `seconds` is at least twice as long.
-        """
-        result = self.get_result(trial)
-        is_timeout = not (result.plan_time or result.error)
-        if self.process_driver and is_timeout and seconds > 2 * result.seconds:
-            self.observer.show_progress(label, 0, 1)
-            driver = self.process_driver.stop_at_misses()
-            result = worker.run_trial(self.model, trial, driver, ReplayLimits(seconds))
-            self._log_result(key := self._log.compute_key(trial), result)
-            self._report_errors([key])
-        return result
+    def run_on_driver(self, label: str, trial: Trial, driver: TrialDriver, seconds: float) -> None:
+        """Run `trial` in the calling thread for at most `seconds`, and log its result."""
+        self.observer.show_progress(label, 0, 1)
+        result = worker.run_trial(self.model, trial, driver, ReplayLimits(seconds))
+        self._log_result(key := self._log.compute_key(trial), result)
+        self._report_errors([key])
 
     @contextlib.contextmanager
     def run_in_background(self, trials: Sequence[Trial]) -> Iterator[None]:
@@ -206,7 +208,7 @@ class TrialRunner:
         stop_event = threading.Event()
 
         def dispatch_trials() -> None:
-            self._set_pending([*trials, *self.idle_trials], UNLIMITED)
+            self._set_pending(trials, self.idle_trials, UNLIMITED)
             while not (self._is_inline or stop_event.is_set()):
                 self._advance_trials(UNLIMITED)
 
@@ -221,7 +223,7 @@ class TrialRunner:
 
     def start_trials(self, trials: Sequence[Trial]) -> None:
         """Submit those of `trials` for which a worker is free, ahead of their `run_trials`."""
-        self._set_pending(trials, UNLIMITED)
+        self._set_pending(trials[:1], trials[1:], UNLIMITED)
         self._submit_trials(UNLIMITED)
 
     def cancel_trials(self) -> None:
@@ -244,13 +246,14 @@ class TrialRunner:
         reused_keys = self._log.loaded_keys.intersection(batch)
         self._reused_keys.update(key for key in reused_keys if self._is_final(key, max_burst_count))
         ordered_trials = sorted(trials, key=lambda trial: -trial.load)
-        self._set_pending([*ordered_trials, *next_trials, *self.idle_trials], max_burst_count)
+        self._set_pending(ordered_trials, [*next_trials, *self.idle_trials], max_burst_count)
         while open_keys := {key for key in batch if not self._is_final(key, max_burst_count)}:
             self._report_errors(batch)
             self.observer.show_progress(label, len(batch) - len(open_keys), len(batch))
             while not (ended_keys := self._advance_trials(max_burst_count)):
                 self._duplicate_slow_trials(open_keys)
                 self._kill_obsolete_trials()
+                self._show_estimate(open_keys, len(batch))
             for key in ended_keys & open_keys:
                 # It had an earlier batch's limits, or was killed as obsolete.
                 if not (self._is_final(key, max_burst_count) or key in self._get_running_keys()):
@@ -283,9 +286,28 @@ class TrialRunner:
     def _get_running_keys(self) -> set[str]:
         return {item.key for item in self._running.values() if not item.is_killed}
 
-    def _set_pending(self, trials: Sequence[Trial], max_burst_count: int) -> None:
+    def _show_estimate(self, open_keys: set[str], total_count: int) -> None:
+        """Extrapolate from the running trials, once each of them has reported its progress."""
+        shares, durations, last_seconds = [], [], 0.0
+        for future, item in self._running.items():
+            if item.key in open_keys:
+                if not (share := item.reservation.pool.get_progress(future)):
+                    return
+                shares.append(share)
+                durations.append((time.monotonic() - item.start_time) / share)
+                last_seconds = max(last_seconds, durations[-1] * (1 - share))
+        if shares:
+            open_count = max(0, len(open_keys) - sum(shares))
+            seconds = open_count / sum(1 / duration for duration in durations)
+            self.observer.show_estimate(1 - open_count / total_count, max(seconds, last_seconds))
+
+    def _set_pending(
+        self, trials: Sequence[Trial], next_trials: Sequence[Trial], max_burst_count: int
+    ) -> None:
         running_keys = self._get_running_keys()
         requested = {self._log.compute_key(trial): trial for trial in trials}
+        self._needed_keys = set(requested)
+        requested |= {self._log.compute_key(trial): trial for trial in next_trials}
         self._requested_keys = set(requested)
         self._pending = {
             key: trial
@@ -327,7 +349,11 @@ class TrialRunner:
         is_idle = not self._running
         wait(self._running, POLL_INTERVAL, FIRST_COMPLETED)
         keys = self._collect_results()
-        if not keys and (is_idle or time.monotonic() > self.deadline + ABORT_TIMEOUT):
+        start_time = min(
+            (item.start_time for item in self._running.values()), default=self.deadline
+        )
+        timeout = max(ABORT_TIMEOUT, ABORT_SHARE * (self.deadline - start_time))
+        if not keys and (is_idle or time.monotonic() > self.deadline + timeout):
             raise OutOfTimeError
         return keys
 
@@ -336,12 +362,19 @@ class TrialRunner:
         max_load = math.inf
         for key, trial in list(self._pending.items()):
             seconds = min(self.remaining_seconds, MAX_TIMEOUT)
-            if seconds <= self._min_seconds or not self._allocator.has_free_core():
+            if seconds <= self.min_trial_seconds or not self._allocator.has_free_core():
                 break
             if trial.load >= max_load:
                 continue
-            if reservation := self._allocator.reserve_worker(trial.load):
-                limits = ReplayLimits(seconds, reservation.memory_bytes, max_burst_count)
+            needed_count = len(self._needed_keys & self._pending.keys())
+            request = self._cost.request_cores(
+                trial.load, seconds, needed_count if key in self._needed_keys else None
+            )
+            if reservation := self._allocator.reserve_worker(trial.load, request):
+                job_count = min(
+                    reservation.job_count, count_useful_jobs(len(self.model.scenario.plan.nodes))
+                )
+                limits = ReplayLimits(seconds, reservation.memory_bytes, max_burst_count, job_count)
                 future = reservation.pool.submit_trial(self._pending.pop(key), limits)
                 self._running[future] = _RunningTrial(key, trial, reservation, time.monotonic())
             else:
@@ -384,6 +417,7 @@ class TrialRunner:
             self._pending = {key: trial} | self._pending
         elif not future.result().is_out_of_memory:
             self._max_seconds = max(self._max_seconds, time.monotonic() - item.start_time)
+            self._cost.add_result(future.result(), trial.load)
             self._log_result(key, future.result())
         elif self._allocator.increase_required_memory(reservation):
             self._pending = {key: trial} | self._pending
@@ -395,8 +429,6 @@ class TrialRunner:
     def _log_result(self, key: str, result: TrialResult) -> None:
         self._log.append_result(key, result)
         self.replay_count += 1
-        if self.process_driver and result.outcome:
-            self._min_seconds = min(self._min_seconds or math.inf, result.seconds)
 
     def _report_errors(self, keys: Iterable[str]) -> None:
         for key in (self._log.results.keys() & keys) - self._failed_keys:
@@ -412,8 +444,7 @@ class TrialRunner:
 def check_worker_options(
     job_count: int | None, hosts_path: Path | str | None, executor: Executor | None
 ) -> None:
-    if job_count is not None and not (isinstance(job_count, Integral) and job_count >= 1):
-        raise InputError(f"job_count must be an integer, and at least 1: {job_count!r}")
+    check_job_count(job_count)
     if not isinstance(hosts_path, Path | str | None):
         raise InputError(f"hosts_path must be a path: {hosts_path!r}")
     if executor is not None and not isinstance(executor, Executor):
@@ -434,20 +465,21 @@ def open_runner(
     hosts: Hosts | None = None,
     executor: Executor | None = None,
 ) -> Iterator[TrialRunner]:
-    """`job_count` limits the concurrent trials per machine or in `executor`; default: the cores."""
+    """`job_count` limits the cores per machine, or the concurrent trials in `executor`."""
     memory_bytes = UNLIMITED if executor else int(MEMORY_SHARE * get_available_bytes())
     contact_count = len(model.scenario.plan.contacts.start)
     min_trial_bytes = WORKER_BASE_MEMORY + WORKER_MEMORY_PER_CONTACT * contact_count
-    core_count = min(
-        job_count or len(os.sched_getaffinity(0)), max(1, memory_bytes // min_trial_bytes)
-    )
+    core_count = job_count or count_usable_cores()
     with contextlib.ExitStack() as resources:
         if executor:
             pools = [create_pool(model, executor, core_count)]
         else:
             workers = resources.enter_context(contextlib.closing(LocalWorkers(model, core_count)))
-            submit_trial, kill_trial = workers.submit_trial, workers.kill_trial
-            pools = [WorkerPool(submit_trial, core_count, memory_bytes, kill_trial=kill_trial)]
+            pool = WorkerPool(workers.submit_trial, core_count, memory_bytes)
+            pool.kill_trial, pool.get_progress = workers.kill_trial, workers.get_progress
+            # On a part of the machine, further processes would take further cores.
+            pool.jobs_per_core = JOBS_PER_CORE if core_count == count_usable_cores() else 1
+            pools = [pool]
         if hosts:
             pools += resources.enter_context(hosts(model, job_count, observer))
         runner = TrialRunner(

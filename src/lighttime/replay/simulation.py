@@ -7,24 +7,27 @@ from typing import Final
 
 import msgspec
 
-from lighttime.emulator.in_process import Simulation
-from lighttime.plan.constants import UNLIMITED
-from lighttime.plan.garbage_collection import use_replay_thresholds
+from lighttime.emulator.driver import Driver, list_step_ends
+from lighttime.emulator.shards.driver import open_driver
+from lighttime.plan.constants import NEVER, UNLIMITED
 from lighttime.plan.memory import get_resident_bytes
+from lighttime.plan.model import Plan
 from lighttime.replay.deliveries import Deliveries
-from lighttime.replay.meter import OutcomeMeter
+from lighttime.replay.first_misses import FirstMissMeter, find_interval_end
+from lighttime.replay.meter import OutcomeMeter, stack_rows
+from lighttime.replay.missed_traffic import PrefixOutcome
 from lighttime.replay.outcome import FirstMisses, Outcome
 from lighttime.scenario.run_config import RunConfig
 
 MAX_TIMEOUT: Final = 1e8  # seconds; within the range of `setitimer`
-STEP_COUNT: Final = 2000  # timeout checks per replay
 DRAIN_INTERVAL: Final = 0.25  # seconds
 
 
 class ReplayLimits(msgspec.Struct, frozen=True):
     seconds: float = MAX_TIMEOUT
-    memory_bytes: int | None = None  # resident in the whole process
+    memory_bytes: int | None = None  # resident in the whole process and its shards
     burst_count: int = UNLIMITED  # see `Outcome.burst_count`
+    job_count: int = 1  # processes; no result depends on it
 
 
 class TrialResult(msgspec.Struct, frozen=True):
@@ -38,10 +41,19 @@ class TrialResult(msgspec.Struct, frozen=True):
     error: str = ""
     first_misses: FirstMisses | None = None  # only of a replay that was to stop at them
     deliveries: Deliveries | None = None  # only with `outcome`, and on request
+    prefix: PrefixOutcome | None = None  # only without `outcome`
+    cpu_seconds: float = 0  # 0 on node processes
 
 
-def _exceeds_memory(limit: int | None) -> bool:
-    return limit is not None and get_resident_bytes(os.getpid()) > limit
+def compute_progress(plan: Plan, plan_time: int) -> float:
+    """Estimate the share of a replay's work that precedes `plan_time`. Little follows traffic."""
+    traffic_end = min(plan.end, max((flow.end for flow in plan.flows), default=0))
+    return min(1, plan_time / max(1, traffic_end, plan.end // 2))
+
+
+def _exceeds_memory(driver: Driver, limit: int | None) -> bool:
+    child_bytes = driver.get_child_usage().memory_bytes
+    return limit is not None and get_resident_bytes(os.getpid()) + child_bytes > limit
 
 
 def stream_replay(
@@ -49,47 +61,76 @@ def stream_replay(
     limits: ReplayLimits,
     add_rows: Callable[[list[bytes]], int],
     drain_interval: float,
+    should_stop: Callable[[Driver], bool] = lambda _: False,
 ) -> TrialResult:
     """Pass each node's new ledger rows to `add_rows` until the plan ends or a limit is reached.
 
-    `add_rows` returns the number of bursts so far. With a `drain_interval` of 0, the plan time at
-    which that number ends the replay is deterministic.
+    `add_rows` returns the number of bursts so far, and `should_stop` is called after it. With one
+    job and a `drain_interval` of 0, the plan time at which they end the replay is deterministic.
     The limits are polled, because an exception from a signal handler aborts code compiled by mypyc.
     """
-    # The nodes are unreachable by the end of the context, so one collection frees them.
-    with use_replay_thresholds(len(run_config.plan.nodes)):
-        return _run_steps(run_config, limits, add_rows, drain_interval)
-
-
-def _run_steps(
-    run_config: RunConfig,
-    limits: ReplayLimits,
-    add_rows: Callable[[list[bytes]], int],
-    drain_interval: float,
-) -> TrialResult:
     end_time = time.monotonic() + limits.seconds
-    simulation = Simulation(run_config)
-    start_time = drain_time = time.monotonic()
-    burst_count, is_out_of_memory = 0, False
-    for step in range(1, STEP_COUNT + 1):
-        now = time.monotonic()
-        if now >= drain_time + drain_interval:
-            burst_count = add_rows([store.take_ledger_rows() for store in simulation.stores])
-            drain_time, is_out_of_memory = time.monotonic(), _exceeds_memory(limits.memory_bytes)
-        if is_out_of_memory or now > end_time or burst_count > limits.burst_count:
-            break
-        simulation.run_until(run_config.plan.end * step // STEP_COUNT)
-    burst_count = add_rows(simulation.close())
-    return TrialResult(time.monotonic() - start_time, burst_count, simulation.now, is_out_of_memory)
+    with open_driver(run_config, limits.job_count) as driver:
+        start_time = drain_time = time.monotonic()
+        start_cpu_time = time.thread_time()
+        burst_count, is_out_of_memory, is_stopped = 0, False, False
+        for step_end in list_step_ends(run_config.plan.end):
+            now = time.monotonic()
+            if now >= drain_time + drain_interval:
+                burst_count = add_rows(driver.take_ledger_rows())
+                is_out_of_memory = _exceeds_memory(driver, limits.memory_bytes)
+                is_stopped, drain_time = should_stop(driver), time.monotonic()
+            if is_out_of_memory or is_stopped or now > end_time or burst_count > limits.burst_count:
+                break
+            driver.run_until(step_end)
+        burst_count = add_rows(driver.close())
+        cpu_seconds = time.thread_time() - start_cpu_time + driver.get_child_usage().cpu_seconds
+        seconds, plan_time = time.monotonic() - start_time, driver.now
+        del driver  # the collection at the end of the context then frees the nodes
+    return TrialResult(seconds, burst_count, plan_time, is_out_of_memory, cpu_seconds=cpu_seconds)
 
 
-def measure_replay(
-    run_config: RunConfig, limits: ReplayLimits, *, records_deliveries: bool = False
-) -> TrialResult:
-    meter = OutcomeMeter(run_config, records_deliveries=records_deliveries)
-    result = stream_replay(run_config, limits, meter.add_rows, DRAIN_INTERVAL)
-    if result.plan_time < run_config.plan.end:
-        return result
+def _add_outcome(result: TrialResult, meter: OutcomeMeter, plan: Plan) -> TrialResult:
+    if result.plan_time < plan.end:
+        return msgspec.structs.replace(result, prefix=meter.build_prefix_outcome(result.plan_time))
     return msgspec.structs.replace(
         result, outcome=meter.build_outcome(), deliveries=meter.build_deliveries()
     )
+
+
+def measure_replay(
+    run_config: RunConfig,
+    limits: ReplayLimits,
+    *,
+    records_deliveries: bool = False,
+    on_progress: Callable[[float], object] = lambda _: None,
+) -> TrialResult:
+    """`on_progress` gets the result of `compute_progress`, once per `DRAIN_INTERVAL`."""
+
+    def report_progress(driver: Driver) -> bool:
+        on_progress(compute_progress(run_config.plan, driver.now))
+        return False
+
+    meter = OutcomeMeter(run_config, records_deliveries=records_deliveries)
+    result = stream_replay(run_config, limits, meter.add_rows, DRAIN_INTERVAL, report_progress)
+    return _add_outcome(result, meter, run_config.plan)
+
+
+def probe_replay(run_config: RunConfig, limits: ReplayLimits) -> TrialResult:
+    """Like `measure_replay`, but end after the interval of the first miss, and describe that."""
+    plan, stop_time = run_config.plan, NEVER
+    meter, miss_meter = OutcomeMeter(run_config), FirstMissMeter(plan)
+
+    def add_rows(ledgers: list[bytes]) -> int:
+        miss_meter.add_rows(stack_rows(ledgers)[0])
+        return meter.add_rows(ledgers)
+
+    def has_passed_miss(driver: Driver) -> bool:
+        nonlocal stop_time
+        if stop_time == NEVER and any(item.miss_count for item in driver.list_counters()):
+            stop_time = find_interval_end(plan.end, driver.now)
+        return driver.now >= stop_time
+
+    result = stream_replay(run_config, limits, add_rows, DRAIN_INTERVAL, has_passed_miss)
+    first_misses = miss_meter.find_first_misses(result.plan_time)
+    return _add_outcome(msgspec.structs.replace(result, first_misses=first_misses), meter, plan)

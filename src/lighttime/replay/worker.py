@@ -3,10 +3,12 @@
 import gc
 import math
 import os
+import time
 import traceback
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial, reduce
-from typing import Final, Protocol
+from typing import Final
 
 import msgspec
 
@@ -37,13 +39,8 @@ class Trial(msgspec.Struct, frozen=True):
         return math.prod(change.load for change in changes if change)
 
 
-class TrialDriver(Protocol):
-    """Replaces the in-process driver."""
-
-    def run_trial(self, run_config: RunConfig, limits: ReplayLimits) -> TrialResult: ...
-
-    def stop_at_misses(self) -> "TrialDriver":
-        """Return a driver whose trials end after their first misses."""
+# Replaces `measure_replay`.
+TrialDriver = Callable[[RunConfig, ReplayLimits], TrialResult]
 
 
 def list_trials(
@@ -83,13 +80,21 @@ def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:
 
 
 def run_trial(
-    model: SampleModel, trial: Trial, driver: TrialDriver | None, limits: ReplayLimits
+    model: SampleModel,
+    trial: Trial,
+    driver: TrialDriver | None,
+    limits: ReplayLimits,
+    on_progress: Callable[[float], object] = lambda _: None,
 ) -> TrialResult:
-    """Replay `trial` in this process, or on `driver`."""
-    measure_in_process = partial(measure_replay, records_deliveries=trial.records_deliveries)
-    measure_trial = driver.run_trial if driver else measure_in_process
+    """Replay `trial` in-process, or on `driver`. `limits.seconds` includes the preparation."""
+    end_time = time.monotonic() + limits.seconds
+    measure_trial = driver or partial(
+        measure_replay, records_deliveries=trial.records_deliveries, on_progress=on_progress
+    )
     try:
-        result = measure_trial(build_trial_config(model, trial), limits)
+        run_config = build_trial_config(model, trial)
+        seconds = max(0, end_time - time.monotonic())
+        result = measure_trial(run_config, msgspec.structs.replace(limits, seconds=seconds))
     except InputError as error:
         return TrialResult(error=INPUT_ERROR_PREFIX + "; ".join(error.problems))
     except Exception:

@@ -1,6 +1,5 @@
 """The audited run of the tuned settings on node processes."""
 
-import shutil
 import time
 from dataclasses import dataclass
 from functools import partial
@@ -14,10 +13,10 @@ from lighttime.replay.runner import Observer
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.search.targets import Target, build_target_config
 from lighttime.tuner.trials.host_runs import run_on_hosts
-from lighttime.tuner.trials.processes import KEPT_RUN_NAMES, has_run, run_on_processes
+from lighttime.tuner.trials.processes import has_run, run_on_processes
 
 CONFIRMATION_NAME: Final = "confirmation"
-_PENDING_NAME: Final = ".pending-confirmation"  # until its settings are written too
+PENDING_NAME: Final = ".pending-confirmation"  # until its settings are written too
 MIN_CONFIRMATION_SECONDS: Final = 60  # a confirming run gets this long, even beyond the budget
 
 
@@ -66,16 +65,13 @@ def run_confirmation(
     Return None if `deadline` stops the run.
     """
     run_config = build_target_config(scenario, settings, target)
-    run_directory = directory / _PENDING_NAME
+    run_directory = directory / PENDING_NAME
     if has_run(directory / CONFIRMATION_NAME, run_config):
         run_directory = directory / CONFIRMATION_NAME
-    elif names := [name for name in KEPT_RUN_NAMES if has_run(directory / name, run_config)]:
-        shutil.rmtree(run_directory, ignore_errors=True)
-        (directory / names[0]).rename(run_directory)
     elif not has_run(run_directory, run_config):
         observer.show_progress("Confirming on node processes", 0, 1)
         seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())
         run_scenario = partial(run_on_hosts, Path(hosts_path)) if hosts_path else run_on_processes
-        if not run_scenario(run_config, run_directory, seconds, observer.show_message):
+        if not run_scenario(run_config, run_directory, seconds, observer):
             return None
     return Confirmation(str(run_directory), read_summary(run_directory))

@@ -29,6 +29,11 @@ from lighttime.tuner.remedies.diagnosis import (
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search import sizing, validation
 from lighttime.tuner.search.first_corrections import describe_first_misses, probe_corrections
+from lighttime.tuner.search.partial_replays import (
+    describe_partial_replays,
+    estimate_replay_seconds,
+    is_partial_cure,
+)
 from lighttime.tuner.search.stages import (
     UNKNOWN_GAIN,
     MeasuredChange,
@@ -39,14 +44,19 @@ from lighttime.tuner.search.stages import (
 )
 from lighttime.tuner.search.targets import TARGET_MODELS
 from lighttime.tuner.search.validation import FIRST_BATCH_COUNT, validate_trials
+from lighttime.tuner.trials.processes import ProcessDriver
 
 SEARCH_SAMPLE_COUNT: Final = 16  # and as many fresh ones verify the changes
+SEARCH_BATCH_COUNT: Final = 3
 MAX_RESERVED_SHARE: Final = 0.5  # of the remaining time, for the stages after the search
 CONFIRMATION_STARTUP: Final = 10  # seconds
 
 
 class TuningSession:
-    """Fills `result`. `confirm` runs settings on node processes, or returns None on a timeout."""
+    """Fills `result`. `confirm` runs settings on node processes, or returns None on a timeout.
+
+    A plan whose replays are long has a `process_driver` for the first of them.
+    """
 
     def __init__(
         self,
@@ -54,7 +64,9 @@ class TuningSession:
         options: TuningOptions,
         result: TuningResult,
         confirm: Callable[[Settings], Confirmation | None],
+        process_driver: ProcessDriver | None = None,
     ) -> None:
+        self._process_driver = process_driver
         self._search, self._runner, self._model = search, search.runner, search.runner.model
         self._options, self._result, self._confirm = options, result, confirm
         self._required_changes = result.changes
@@ -85,6 +97,8 @@ class TuningSession:
                     changes if crashes else [], crashes
                 )
         except OutOfTimeError:
+            if not (result.validation and result.validation.finished_count):
+                self._report_partial_replays()
             result.notes.append(
                 f"The budget ended before all {'stages' if result.validation else 'first replays'} "
                 "had finished. Repeat the command to continue, or raise --budget."
@@ -94,6 +108,28 @@ class TuningSession:
         is_verified = result.confirmation and result.validation and result.validation.has_passed
         has_verdict = bool(proof or (has_verdict and (is_verified or result.has_misses)))
         result.is_incomplete = bool(self._runner.error_count) or not has_verdict
+
+    def _report_partial_replays(self) -> None:
+        """State what the unfinished replays have shown, and adopt corrections that they support."""
+        search, plan = self._search, self._model.scenario.plan
+        before, after = (
+            [
+                *map(
+                    self._runner.get_result,
+                    list_trials(search.settings, self._search_samples, item),
+                )
+            ]
+            for item in ((), search.corrections)
+        )
+        if is_partial_cure(before[0], after[0]) and self._result.settings == search.settings:
+            gain = "on time in the replayed part of the plan, where the start is not"
+            self._adopt_changes([MeasuredChange(merge_changes(search.corrections), gain)])
+        notes = [describe_partial_replays(plan, "the start", before)]
+        if search.corrections:
+            notes.append(describe_partial_replays(plan, "the start's corrections", after))
+        if seconds := estimate_replay_seconds(plan, after):
+            notes.append(f"A whole replay needs about {math.ceil(seconds / 60):,} min of --budget.")
+        self._result.notes += filter(None, notes)
 
     def _draw_samples(self, purpose: str, count: int) -> list[Sample]:
         return self._model.draw_samples(self._options.seed, purpose, count)
@@ -122,9 +158,9 @@ class TuningSession:
         """Adopt provisional corrections, in as few replays of the scenario itself as possible."""
         search, samples = self._search, self._search_samples
         corrections = misses = None
-        if self._runner.process_driver:
+        if self._process_driver:
             corrections, misses = probe_corrections(
-                self._runner, search.settings, search.corrections
+                self._runner, self._process_driver, search.settings, search.corrections
             )
         if corrections is None:
             corrections = search.replay_corrections(samples)
@@ -134,7 +170,7 @@ class TuningSession:
                 gain = f"on time, where the start {describe_first_misses(misses)}"
             self._adopt_changes([MeasuredChange(merge_changes(corrections), gain)])
         reserved_seconds = self._estimate_reserved_seconds() if corrections else 0
-        if corrections and self._runner.process_driver:
+        if corrections and self._process_driver:
             reserved_seconds = self._runner.remaining_seconds  # compare only what is in the log
         with self._reserve_seconds(reserved_seconds):
             self._adopt_changes(search.compare_corrections(samples))
@@ -158,10 +194,10 @@ class TuningSession:
             return self._validate_result(purpose)
 
         reserved_seconds = self._estimate_reserved_seconds()
-        if reserved_seconds + self._estimate_seconds(len(samples)) > self._runner.remaining_seconds:
-            reserved_seconds = (
-                self._runner.remaining_seconds
-            )  # not even its first batch would finish
+        # Long replays validate first, unless the search's measuring, screening and verifying fit.
+        search_count = len(samples) * (SEARCH_BATCH_COUNT if self._process_driver else 1)
+        if reserved_seconds + self._estimate_seconds(search_count) > self._runner.remaining_seconds:
+            reserved_seconds = self._runner.remaining_seconds
         checked = attempt_search(reserved_seconds)
         if result.is_search_finished or is_impossible:
             return checked
@@ -180,6 +216,8 @@ class TuningSession:
         return self._runner.get_result(Trial(self._result.settings, self._own_sample))
 
     def _estimate_seconds(self, trial_count: int) -> float:
+        if self._process_driver:
+            return self._runner.estimate_seconds(trial_count)
         return math.ceil(trial_count / self._runner.worker_count) * self._get_own_result().seconds
 
     def _estimate_reserved_seconds(self) -> float:

@@ -19,7 +19,7 @@ from lighttime.scenario.changes import Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS, run_confirmation
+from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS, PENDING_NAME, run_confirmation
 from lighttime.tuner.export.checks import check_target_remedies, check_target_result
 from lighttime.tuner.export.restrictions import restrict_scenario
 from lighttime.tuner.learning.corrections import Findings, learn_from_runs
@@ -39,8 +39,8 @@ from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.trials.target_samples import TargetSampleModel
 
 REPLAY_SHARE: Final = 0.97  # of the budget; the rest is for start-up and the output files
-# Trials run on node processes if the plan has this many nodes, and an in-process replay would
-# take more than this share of the budget.
+# The first replays run on node processes, so that one can be the confirming run, if the plan has
+# this many nodes, and a replay on one core would take more than this share of the budget.
 MIN_PROCESS_NODE_COUNT: Final = 50
 MAX_TRIAL_SHARE: Final = 0.25
 
@@ -133,12 +133,13 @@ def tune_scenario(
             with open_runner(model, directory, observer, *workers) as runner:
                 runner.deadline = deadline
                 is_local = not (options.hosts_path or options.executor or options.job_count)
+                driver = None
                 if is_local and len(scenario.plan.nodes) >= MIN_PROCESS_NODE_COUNT:
-                    trial = Trial(result.settings, model.own_sample)
-                    driver = ProcessDriver(directory, scenario.seed, observer.show_message)
-                    runner.select_driver(trial, driver, MAX_TRIAL_SHARE * options.budget_seconds)
+                    cpu_seconds = runner.time_trial(Trial(result.settings, model.own_sample))
+                    if cpu_seconds > MAX_TRIAL_SHARE * options.budget_seconds:
+                        driver = ProcessDriver(directory / PENDING_NAME, observer)
                 search = SettingsSearch(runner, result.settings, base, fixed_keys)
-                TuningSession(search, options, result, confirm).run_stages()
+                TuningSession(search, options, result, confirm, driver).run_stages()
                 if target_model:
                     losses = SingleLosses(runner, options.tolerated_losses)
                     check_target_remedies(stated, losses, options, result)

@@ -46,8 +46,8 @@ from lighttime.cluster.manifest import (
     update_manifest,
 )
 from lighttime.cluster.remote.hosts_file import HostsFile
-from lighttime.plan.directory_pin import restore_paths
 from lighttime.plan.cgroup import check_job_count
+from lighttime.plan.directory_pin import restore_paths
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.memory import release_free_memory

@@ -14,7 +14,7 @@ from typing import Final, NoReturn
 import numpy as np
 
 from lighttime.emulator.capture.recorder import capture_simulation
-from lighttime.emulator.driver import Driver, NodeCounters
+from lighttime.emulator.driver import ChildUsage, Driver, NodeCounters
 from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.load_forecast import LoadForecast, pack_loads
 from lighttime.emulator.route_prefetch import count_prefetchers
@@ -110,8 +110,8 @@ class ShardedDriver:
             counters.update(zip(nodes, reply.counters, strict=True))
         return [counters[node] for node in range(len(counters))]
 
-    def get_child_memory(self) -> int:
-        return sum(reply.memory_bytes for reply in self.replies)
+    def get_child_usage(self) -> ChildUsage:
+        return ChildUsage(*map(sum, zip(*(reply.usage for reply in self.replies), strict=True)))
 
     def close(self) -> list[bytes]:
         self._send_command(CLOSE)

@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from lighttime.emulator.driver import NodeCounters
+from lighttime.emulator.driver import ChildUsage, NodeCounters
 from lighttime.emulator.shards.mailbox import Mailbox
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
@@ -37,5 +37,5 @@ class ShardReply(NamedTuple):
 
     row_sizes: list[int]
     counters: list[NodeCounters]
-    memory_bytes: int
+    usage: ChildUsage
     load: ShardLoad

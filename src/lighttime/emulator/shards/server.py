@@ -8,6 +8,7 @@ import os
 import pickle
 import signal
 import sys
+import time
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
@@ -18,6 +19,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.emulator.capture.recorder import capture_simulation
+from lighttime.emulator.driver import ChildUsage
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_process import warm_up
 from lighttime.emulator.route_prefetch import prefetch_cost_tables
@@ -34,6 +36,7 @@ from lighttime.emulator.shards.shard import Shard
 from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.lookahead import build_contact_graph
 from lighttime.plan.cgroup import count_usable_cores
+from lighttime.plan.constants import SECOND
 from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.plan.huge_pages import remap_code_to_huge_pages
 from lighttime.plan.memory import get_anonymous_bytes
@@ -67,15 +70,19 @@ def _serve_shard(request: ShardRequest, create_shard: Callable[[int], Shard], in
         if request.capture_directory:
             capture_simulation(shard, request.run_config, request.capture_directory)
         rows, reply_number = shard.take_ledger_rows(), 0
+        start_time, start_cpu_time = time.monotonic(), time.process_time()
         while True:
             request.row_mailboxes[index].write_message(reply_number, b"".join(rows))
             load = ShardLoad(
                 shard.event_count, shard.early_event_count, shard.round_count, shard.wait_time
             )
-            memory_bytes = get_anonymous_bytes() - inherited_bytes
-            connection.send(
-                ShardReply([*map(len, rows)], shard.list_counters(), memory_bytes, load)
+            # A wait takes CPU time if the shard polls, and work can wait for a core.
+            busy_seconds = time.monotonic() - start_time - shard.wait_time / SECOND
+            usage = ChildUsage(
+                get_anonymous_bytes() - inherited_bytes,
+                min(busy_seconds, time.process_time() - start_cpu_time),
             )
+            connection.send(ShardReply([*map(len, rows)], shard.list_counters(), usage, load))
             reply_number += 1
             if (command := connection.recv()) == CLOSE:
                 rows = shard.close()

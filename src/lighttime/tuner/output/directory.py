@@ -21,7 +21,7 @@ from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.scenario.writer import write_files
-from lighttime.tuner.confirmation import CONFIRMATION_NAME
+from lighttime.tuner.confirmation import CONFIRMATION_NAME, PENDING_NAME
 from lighttime.tuner.export.hdtn import export_hdtn
 from lighttime.tuner.export.ion import export_ion
 from lighttime.tuner.export.model import ExportModel
@@ -37,7 +37,6 @@ from lighttime.tuner.output.text import (
 from lighttime.tuner.remedies.sizes import Remedy
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.targets import TARGET_MODELS, Target
-from lighttime.tuner.trials.processes import KEPT_RUN_NAMES
 
 SETTINGS_NAME: Final = "settings.toml"
 REMEDIES_NAME: Final = "remedies"
@@ -69,8 +68,6 @@ def _format_remedy(scenario: Scenario, settings: Settings, remedy: Remedy) -> di
 
 def _replace_confirmation(directory: Path, result: TuningResult) -> None:
     """Archive the earlier outputs, and give the result's run its final name."""
-    for name in KEPT_RUN_NAMES:
-        shutil.rmtree(directory / name, ignore_errors=True)
     path = directory / CONFIRMATION_NAME
     run_directory = Path(result.confirmation.run_directory) if result.confirmation else None
     archive_outputs(directory, [name for name in OUTPUT_NAMES if directory / name != run_directory])
@@ -78,6 +75,7 @@ def _replace_confirmation(directory: Path, result: TuningResult) -> None:
         result.confirmation = replace(
             result.confirmation, run_directory=str(run_directory.rename(path))
         )
+    shutil.rmtree(directory / PENDING_NAME, ignore_errors=True)  # a run of other settings
 
 
 def write_outputs(

@@ -2,7 +2,6 @@
 
 import contextlib
 import time
-from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 from typing import Final
@@ -13,6 +12,7 @@ from lighttime.cluster.remote.hosts_file import HostsFile, read_hosts_file
 from lighttime.cluster.remote.remote_host import REQUEST_TIMEOUT_S, probe_daemons
 from lighttime.cluster.remote.trials import PROBE_INTERVAL_S
 from lighttime.plan.errors import InputError
+from lighttime.replay.runner import Observer
 from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.cluster_key import read_key
 from lighttime.tuner.trials.processes import run_on_processes
@@ -60,7 +60,7 @@ def run_on_hosts(
     run_config: RunConfig,
     run_directory: Path,
     seconds: float,
-    on_warning: Callable[[str], None],
+    observer: Observer,
 ) -> bool:
     """Call `run_on_processes` for the reachable hosts or, if there are none, for this machine."""
     deadline = time.monotonic() + seconds
@@ -71,7 +71,7 @@ def run_on_hosts(
                 run_config,
                 run_directory,
                 deadline - time.monotonic(),
-                on_warning,
+                observer,
                 hosts_file=_sort_by_speed(hosts_file),
                 on_poll=_HostWatcher(run_directory).probe_hosts,
             )
@@ -79,5 +79,5 @@ def run_on_hosts(
             is_lost = isinstance(error, _LostHostError)
             if not is_lost and _select_reachable_hosts(hosts_file) == hosts_file:
                 raise
-            on_warning(f"warning: repeating the run on the reachable hosts: {error}")
-    return run_on_processes(run_config, run_directory, deadline - time.monotonic(), on_warning)
+            observer.show_message(f"warning: repeating the run on the reachable hosts: {error}")
+    return run_on_processes(run_config, run_directory, deadline - time.monotonic(), observer)

@@ -3,15 +3,13 @@
 import contextlib
 import shutil
 import time
-import warnings
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.metrics.first_misses import find_first_misses, find_interval_end
-from lighttime.analysis.metrics.recorded_outcome import measure_run
+from lighttime.analysis.metrics.recorded_outcome import measure_run, scan_ledger
 from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.launch.status import RunStatus
@@ -21,11 +19,12 @@ from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.replay.digests import compute_context_digest, compute_plugin_digest
-from lighttime.replay.simulation import ReplayLimits, TrialResult
+from lighttime.replay.first_misses import SCANNED_KINDS, FirstMissMeter, find_interval_end
+from lighttime.replay.outcome import FirstMisses
+from lighttime.replay.runner import Observer
+from lighttime.replay.simulation import ReplayLimits, TrialResult, compute_progress
 from lighttime.scenario.run_config import RunConfig
 
-# The first runs of the scenario itself, with and without corrections. Either can confirm a result.
-KEPT_RUN_NAMES: Final = (".kept-run-1", ".kept-run-2")
 # A timer storm replays many times slower, and may miss nothing for days. A run that is to stop at a
 # miss ends after the first share of its timeout if, at its speed so far, it needs the second.
 MIN_TIME_SHARE: Final = 0.25
@@ -86,7 +85,7 @@ def run_on_processes(
     run_config: RunConfig,
     run_directory: Path,
     seconds: float,
-    on_warning: Callable[[str], None],
+    observer: Observer,
     *,
     stops_at_miss: bool = False,
     hosts_file: HostsFile | None = None,
@@ -102,13 +101,15 @@ def run_on_processes(
             elapsed_seconds = time.monotonic() - start_time
             if elapsed_seconds > seconds:
                 raise _RunTimeoutError
+            if share := compute_progress(run_config.plan, round(status.plan_time_s * SECOND)):
+                observer.show_estimate(share, elapsed_seconds * (1 / share - 1))
             if stops_at_miss:
                 watcher.poll_nodes()
                 progress = status.plan_time_s / max(1, status.traffic_end_s)
                 if watcher.stop_time == NEVER and is_too_slow(progress, elapsed_seconds / seconds):
                     raise _RunTimeoutError
 
-    watcher = _MissWatcher(Launcher(run_directory, check_status, on_warning))
+    watcher = _MissWatcher(Launcher(run_directory, check_status, observer.show_message))
     try:
         watcher.launcher.start_run(run_config, hosts_file)
     except _RunTimeoutError:
@@ -125,50 +126,46 @@ def run_on_processes(
     return True
 
 
+def find_first_misses(run: FinishedRun) -> FirstMisses | None:
+    meter = FirstMissMeter(run.plan)
+    scan_ledger(run, SCANNED_KINDS, lambda _, rows: meter.add_rows(rows))
+    is_stopped = run.summary.is_stopped
+    return meter.find_first_misses(
+        round(run.summary.plan_time_s * SECOND) if is_stopped else run.plan.end
+    )
+
+
 @dataclass(frozen=True)
 class ProcessDriver:
-    """Runs one trial at a time on all cores, in a subdirectory of `directory`."""
+    """A `TrialDriver` that leaves a whole run in `run_directory`, as a possible confirmation."""
 
-    directory: Path
-    seed: int  # of the scenario itself
-    on_warning: Callable[[str], None] = warnings.warn
+    run_directory: Path
+    observer: Observer
     stops_at_miss: bool = False
 
-    def run_trial(self, run_config: RunConfig, limits: ReplayLimits) -> TrialResult:
-        run_directory = self.directory / ".trial-run"
+    def __call__(self, run_config: RunConfig, limits: ReplayLimits) -> TrialResult:
+        result = TrialResult()
         try:
-            return self._measure_trial(run_config, limits, run_directory)
+            result = self._measure_trial(run_config, limits.seconds)
         finally:
-            shutil.rmtree(run_directory, ignore_errors=True)  # a failed run can fill the disk
+            if not result.outcome:
+                shutil.rmtree(self.run_directory, ignore_errors=True)  # it can fill the disk
+        return result
 
-    def stop_at_misses(self) -> "ProcessDriver":
-        return replace(self, stops_at_miss=True)
-
-    def _measure_trial(
-        self, run_config: RunConfig, limits: ReplayLimits, run_directory: Path
-    ) -> TrialResult:
+    def _measure_trial(self, run_config: RunConfig, seconds: float) -> TrialResult:
         start_time = time.monotonic()
         if not run_on_processes(
-            run_config,
-            run_directory,
-            limits.seconds,
-            self.on_warning,
-            stops_at_miss=self.stops_at_miss,
+            run_config, self.run_directory, seconds, self.observer, stops_at_miss=self.stops_at_miss
         ):
-            return TrialResult(limits.seconds)
-        run = FinishedRun(run_directory)
+            return TrialResult(seconds)
+        run = FinishedRun(self.run_directory)
         if not run.summary.has_passed:
             raise RunError(f"the audit failed: {run.summary.violations[0]}")
         outcome = None if run.summary.is_stopped else measure_run(run)
-        is_rejected = self.stops_at_miss and not (outcome and outcome.is_on_time)
-        first_misses = find_first_misses(run) if is_rejected else None
-        free_names = [name for name in KEPT_RUN_NAMES if not (self.directory / name).exists()]
-        if free_names and run_config.seed == self.seed and not is_rejected:
-            run_directory.rename(self.directory / free_names[0])
         return TrialResult(
             time.monotonic() - start_time,
             outcome.burst_count if outcome else 0,
             run_config.plan.end if outcome else round(run.summary.plan_time_s * SECOND),
             outcome=outcome,
-            first_misses=first_misses,
+            first_misses=None if outcome and outcome.is_on_time else find_first_misses(run),
         )

@@ -1,0 +1,41 @@
+"""Estimates the CPU time of a trial, and from it the cores that one should get."""
+
+import math
+from typing import Final
+
+from lighttime.emulator.shards.driver import count_useful_jobs
+from lighttime.plan.model import Plan
+from lighttime.replay.pools import CoreRequest
+from lighttime.replay.simulation import TrialResult, compute_progress
+
+MAX_TRIAL_CORE_COUNT: Final = 8  # more are used poorly (journal/shards.md)
+MIN_SECONDS_PER_CORE: Final = 10  # starting the shards takes about 2 s
+_SUBMISSION_SECONDS: Final = 300e-6  # of CPU time in a large plan; until a trial has ended
+# The factors by which a trial may exceed its estimate, and still end before its timeout.
+_EXTRAPOLATED_MARGIN: Final = 2.5
+_MEASURED_MARGIN: Final = 1.25
+
+
+class TrialCost:
+    """No outcome depends on it."""
+
+    def __init__(self, plan: Plan) -> None:
+        self._plan = plan
+        self._max_core_count = min(MAX_TRIAL_CORE_COUNT, count_useful_jobs(len(plan.nodes)))
+        self._is_measured = False
+        submission_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
+        self.cpu_seconds = _SUBMISSION_SECONDS * submission_count  # at the scenario's own load
+
+    def add_result(self, result: TrialResult, load: float) -> None:
+        """Use the latest whole replay or, until there is one, the latest partial one."""
+        if result.cpu_seconds and result.plan_time and (result.outcome or not self._is_measured):
+            progress = compute_progress(self._plan, result.plan_time)
+            self.cpu_seconds = result.cpu_seconds / progress / load
+            self._is_measured = result.outcome is not None
+
+    def request_cores(self, load: float, timeout: float, trial_count: int | None) -> CoreRequest:
+        """Prefer few cores per trial, which waste the least, but enough to end within `timeout`."""
+        seconds = self.cpu_seconds * load
+        margin = _MEASURED_MARGIN if self._is_measured else _EXTRAPOLATED_MARGIN
+        max_count = max(1, min(self._max_core_count, int(seconds / MIN_SECONDS_PER_CORE)))
+        return CoreRequest(math.ceil(margin * seconds / timeout), max_count, trial_count)
