@@ -15,7 +15,7 @@ import lighttime
 from lighttime.analysis.summary import read_summary
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.emulator.capture.selection import select_capture
-from lighttime.emulator.shards import shard
+from lighttime.emulator.shards import spin_control
 from lighttime.emulator.shards.driver import ShardError, open_driver
 from lighttime.plan.constants import HOUR, SECOND
 from lighttime.plan.errors import InputError
@@ -151,16 +151,16 @@ with open_driver(make_busy_run_config(), 3) as driver:
     wait_until_ended(server_pid)
 
 
-def test_shard_polls_only_while_it_is_seldom_preempted(monkeypatch):
-    counts = iter([0, 50, 51])
-
-    class Usage:
-        ru_nivcsw = property(lambda _: next(counts))
-
-    monkeypatch.setattr(shard.resource, "getrusage", lambda _: Usage())
-    control, times = shard.SpinControl(True), [SECOND * step // 10 for step in (1, 2, 3)]
-    assert [control.choose_spin_time(now) > 0 for now in times] == [True, False, True]
-    assert shard.SpinControl(False).choose_spin_time(SECOND) == 0
+def test_shard_on_a_contended_core_retries_polling_ever_less_often(monkeypatch):
+    times = range(SECOND, 5 * SECOND, spin_control.SAMPLE_INTERVAL)
+    delays, control = [0], spin_control.SpinControl(True)
+    monkeypatch.setattr(spin_control, "read_queue_delay", lambda: delays[0])
+    pattern = ""
+    for index, now in enumerate(times[:22]):
+        delays[0] += spin_control.SAMPLE_INTERVAL // 2 * (index < 12)
+        pattern += "P" if control.choose_spin_time(now) else "-"
+    assert pattern == "P-P--P----P--------PPP"
+    assert spin_control.SpinControl(False).choose_spin_time(SECOND) == 0
 
 
 def test_run_from_a_thread_has_the_digest_of_node_processes(tmp_path):

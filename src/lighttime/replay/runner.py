@@ -20,7 +20,7 @@ from itertools import count
 from pathlib import Path
 from typing import Final, TypeVar
 
-from lighttime.emulator.shards.driver import count_useful_jobs
+from lighttime.emulator.shards.driver import choose_job_count, count_useful_jobs
 from lighttime.plan.cgroup import check_job_count, count_usable_cores
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.errors import InputError
@@ -185,7 +185,7 @@ class TrialRunner:
         """Probe `trial` briefly on all cores, and return the estimated CPU seconds of a trial."""
         self.observer.show_progress("Timing a replay", 0, 1)
         node_count = len(self.model.scenario.plan.nodes)
-        job_count = min(self._allocator.count_cores(), count_useful_jobs(node_count))
+        job_count = choose_job_count(node_count, self._allocator.count_cores())
         limits = ReplayLimits(TIMING_SECONDS, job_count=job_count)
         result = worker.run_trial(
             self.model, trial, lambda config, _: probe_replay(config, limits), ReplayLimits()

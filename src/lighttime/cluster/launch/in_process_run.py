@@ -19,7 +19,7 @@ from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_RUNNING
 from lighttime.emulator.driver import Driver, list_step_ends
-from lighttime.emulator.shards.driver import count_useful_jobs, open_driver
+from lighttime.emulator.shards.driver import choose_job_count, open_driver
 from lighttime.plan.cgroup import count_usable_cores
 from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config_files import load_run_config
@@ -54,7 +54,7 @@ def _replay_plan(
     """Write each node's whole ledger to its spool, and return the statuses of the closed nodes."""
     directory, manifest = state.directory, read_manifest(state.directory)
     run_config = load_run_config(state.input_directory)
-    job_count = manifest.job_count or min(count_usable_cores(), count_useful_jobs(len(spools)))
+    job_count = manifest.job_count or choose_job_count(len(spools), count_usable_cores())
     # With several jobs, this process runs no compiled code, and must not wait for a paused shard.
     guard_step = defer_interrupts if job_count == 1 else nullcontext
     with ExitStack() as resources:

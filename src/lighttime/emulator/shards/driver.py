@@ -37,6 +37,11 @@ def count_useful_jobs(node_count: int) -> int:
     return max(1, node_count // _MIN_NODES_PER_JOB)
 
 
+def choose_job_count(node_count: int, core_count: int) -> int:
+    """For a replay that is alone. Its caller needs cores too, and would preempt the shards."""
+    return min(count_useful_jobs(node_count), core_count - core_count // 4)
+
+
 def _end_server(server: subprocess.Popen[bytes]) -> None:
     server.terminate()
     try:

@@ -4,9 +4,7 @@ In a round, each shard runs its events within one `processing_delay` of the earl
 exchanges frames with the others. While it waits for them, it runs later events that are safe.
 """
 
-import resource
 from time import monotonic_ns
-from typing import Final
 
 import numpy as np
 from librt.strings import BytesWriter
@@ -16,35 +14,16 @@ from lighttime.emulator.in_process import LocalDriver
 from lighttime.emulator.shards import round_kernels
 from lighttime.emulator.shards.mailbox import Mailbox
 from lighttime.emulator.shards.round_kernels import ARRIVAL_COUNT, RoundTable
+from lighttime.emulator.shards.spin_control import SpinControl
 from lighttime.emulator.sync.frame_codec import FrameReader, write_frame, write_payload
 from lighttime.emulator.sync.lookahead import ContactGraph
-from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
+from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
 
-_SPIN_TIME: Final = 2 * MILLISECOND
-_SAMPLE_INTERVAL: Final = 100 * MILLISECOND
-# Per interval. A shard that shares its core with one busy process has about 15.
-_MAX_PREEMPTION_COUNT: Final = 5
 import os
 
 MODE = int(os.environ.get("SHARD_MODE", "1"))
-
-
-class SpinControl:
-    """A shard that polls on a contended core delays the shard for which it waits."""
-
-    def __init__(self, may_spin: bool) -> None:
-        self._may_spin = may_spin
-        self._spin_time = self._sample_time = self._preemption_count = 0
-
-    def choose_spin_time(self, now: int) -> int:
-        if self._may_spin and now >= self._sample_time + _SAMPLE_INTERVAL:
-            count = resource.getrusage(resource.RUSAGE_SELF).ru_nivcsw
-            limit = _MAX_PREEMPTION_COUNT * (now - self._sample_time) // _SAMPLE_INTERVAL
-            self._spin_time = _SPIN_TIME if count - self._preemption_count <= limit else 0
-            self._sample_time, self._preemption_count = now, count
-        return self._spin_time
 
 
 class Shard(LocalDriver):
