@@ -287,19 +287,15 @@ class TrialRunner:
         return {item.key for item in self._running.values() if not item.is_killed}
 
     def _show_estimate(self, open_keys: set[str], total_count: int) -> None:
-        """Extrapolate from the running trials, once each of them has reported its progress."""
-        shares, durations, last_seconds = [], [], 0.0
-        for future, item in self._running.items():
-            if item.key in open_keys:
-                if not (share := item.reservation.pool.get_progress(future)):
-                    return
-                shares.append(share)
-                durations.append((time.monotonic() - item.start_time) / share)
-                last_seconds = max(last_seconds, durations[-1] * (1 - share))
-        if shares:
+        """Extrapolate from the mean speed of the running trials of `open_keys`."""
+        running = {future: item for future, item in self._running.items() if item.key in open_keys}
+        shares = [item.reservation.pool.get_progress(future) for future, item in running.items()]
+        if any(shares):
+            duration = sum(time.monotonic() - item.start_time for item in running.values())
             open_count = max(0, len(open_keys) - sum(shares))
-            seconds = open_count / sum(1 / duration for duration in durations)
-            self.observer.show_estimate(1 - open_count / total_count, max(seconds, last_seconds))
+            round_count = max(open_count / len(shares), 1 - min(shares))
+            seconds = round_count * duration / sum(shares)
+            self.observer.show_estimate(1 - open_count / total_count, seconds)
 
     def _set_pending(
         self, trials: Sequence[Trial], next_trials: Sequence[Trial], max_burst_count: int
