@@ -58,14 +58,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--hours", type=float, default=3, help="of plan time")
-    parser.add_argument("--jobs", nargs="+")
+    parser.add_argument("--jobs", type=int, nargs="+", default=[1, 2, 4, 8])
     arguments = parser.parse_args()
     run_config = build_run_config(load_scenario(arguments.scenario), payload_mode="virtual")
     end = min(run_config.plan.end, int(arguments.hours * HOUR))
-    for spec in arguments.jobs:
-        import os
-        job_count, os.environ["SHARD_MODE"], os.environ["SHARD_PREFETCH"] = spec.split(",")
-        print(spec, time_driver(run_config, int(job_count), end), flush=True)
+    for job_count in arguments.jobs:
+        print(time_driver(run_config, job_count, end), flush=True)
 
 
 if __name__ == "__main__":

@@ -16,11 +16,13 @@ _STEP_TIME: Final = 5 * MINUTE
 _POLL_SECONDS: Final = 0.05
 
 
-def count_prefetchers(run_config: RunConfig, core_count: int) -> int:
+def count_prefetchers(
+    run_config: RunConfig, core_count: int, cores_per_process: int = _CORES_PER_PROCESS
+) -> int:
     is_large = len(run_config.plan.nodes) >= _MIN_NODE_COUNT and core_count >= _MIN_CORE_COUNT
     if not is_large or "targets" not in run_config.routing_tables:
         return 0
-    return max(1, core_count // _CORES_PER_PROCESS)
+    return max(1, core_count // cores_per_process)
 
 
 def prefetch_cost_tables(

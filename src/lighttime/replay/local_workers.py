@@ -11,11 +11,14 @@ import socket
 import struct
 import sys
 import threading
+import time
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from multiprocessing.connection import Connection
 from typing import Any, Final, NamedTuple
+
+from msgspec import structs
 
 from lighttime.plan import stall_detector
 from lighttime.replay.forkserver_client import FORK_SERVER
@@ -102,14 +105,17 @@ class LocalWorkers:
                 self._idle_workers.pop().connection.close()
 
     def _run_trial(self, trial: Trial, limits: ReplayLimits, job: _Job) -> TrialResult:
-        messages: list[object] = [(trial, limits)]
+        messages: list[object] = []
+        end_time = time.monotonic() + limits.seconds
         try:
             worker = self._idle_workers.pop()
         except IndexError:
-            worker, messages = _start_worker(job.cancel_event), [sys.path, self._model, *messages]
+            worker, messages = _start_worker(job.cancel_event), [sys.path, self._model]
         try:
             for message in messages:
                 worker.connection.send(message)
+            seconds = max(0, end_time - time.monotonic())  # a worker's start can take seconds
+            worker.connection.send((trial, structs.replace(limits, seconds=seconds)))
             receive = partial(_receive_message, *worker, job.cancel_event, limits.job_count > 1)
             while not isinstance(result := receive(), TrialResult):
                 job.progress = result

@@ -413,7 +413,7 @@ class TrialRunner:
             self._pending = {key: trial} | self._pending
         elif not future.result().is_out_of_memory:
             self._max_seconds = max(self._max_seconds, time.monotonic() - item.start_time)
-            self._cost.add_result(future.result(), trial.load)
+            self._cost.add_result(future.result(), trial.load, reservation.core_count)
             self._log_result(key, future.result())
         elif self._allocator.increase_required_memory(reservation):
             self._pending = {key: trial} | self._pending

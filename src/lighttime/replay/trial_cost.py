@@ -26,11 +26,16 @@ class TrialCost:
         submission_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
         self.cpu_seconds = _SUBMISSION_SECONDS * submission_count  # at the scenario's own load
 
-    def add_result(self, result: TrialResult, load: float) -> None:
-        """Use the latest whole replay or, until there is one, the latest partial one."""
+    def add_result(self, result: TrialResult, load: float, core_count: int = 0) -> None:
+        """Use the latest whole replay or, until there is one, the latest partial one.
+
+        The `core_count` cores that it had count as busy, which covers waiting and other load.
+        """
         if result.cpu_seconds and result.plan_time and (result.outcome or not self._is_measured):
             progress = compute_progress(self._plan, result.plan_time)
-            self.cpu_seconds = result.cpu_seconds / progress / load
+            self.cpu_seconds = (
+                max(result.cpu_seconds, result.seconds * core_count) / progress / load
+            )
             self._is_measured = result.outcome is not None
 
     def request_cores(self, load: float, timeout: float, trial_count: int | None) -> CoreRequest:

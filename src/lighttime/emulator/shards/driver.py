@@ -25,7 +25,11 @@ from lighttime.scenario.run_config import RunConfig
 
 _SERVER_MODULE: Final = "lighttime.emulator.shards.server"
 _EXIT_TIMEOUT: Final = 10  # seconds
-_MIN_NODES_PER_JOB: Final = 25  # with fewer, another core gains little (journal/shards.md)
+# Beyond these limits, another core gains little (journal/shards.md).
+_MIN_NODES_PER_JOB: Final = 25
+_MAX_JOB_COUNT: Final = 16
+_MAX_JOB_COUNT_NODES: Final = 1000  # a larger plan has more events per round, and scales further
+_JOBS_PER_PREFETCHER: Final = 8
 
 
 class ShardError(ChildProcessError):
@@ -34,7 +38,8 @@ class ShardError(ChildProcessError):
 
 def count_useful_jobs(node_count: int) -> int:
     """Return the most cores that make a replay of `node_count` nodes faster."""
-    return max(1, node_count // _MIN_NODES_PER_JOB)
+    max_count = _MAX_JOB_COUNT * max(1, node_count // _MAX_JOB_COUNT_NODES)
+    return max(1, min(max_count, node_count // _MIN_NODES_PER_JOB))
 
 
 def choose_job_count(node_count: int, core_count: int) -> int:
@@ -67,8 +72,7 @@ class ShardedDriver:
     ) -> None:
         self.now = 0
         node_count = len(run_config.plan.nodes)
-        prefetcher_count = count_prefetchers(run_config, job_count)
-        prefetcher_count = int(os.environ.get("SHARD_PREFETCH", prefetcher_count))
+        prefetcher_count = count_prefetchers(run_config, job_count, _JOBS_PER_PREFETCHER)
         shard_count = min(node_count, job_count - prefetcher_count)
         self._mailboxes = [resources.enter_context(closing(Mailbox())) for _ in range(shard_count)]
         self._connections: list[Connection] = []

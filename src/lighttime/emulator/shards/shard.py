@@ -21,10 +21,6 @@ from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
 
-import os
-
-MODE = int(os.environ.get("SHARD_MODE", "1"))
-
 
 class Shard(LocalDriver):
     """The nodes whose entry in `owners` is `index`. All shards must call `run_until` alike."""
@@ -73,36 +69,26 @@ class Shard(LocalDriver):
         lookahead: int = self._run_config.settings.processing_delay
         while True:
             self._publish_round()
-            if MODE and self.round_count > 1 and not self._is_round_complete():
+            if self.round_count > 1:
                 self._run_early_events(end + 1)
             earliest_time = self._receive_round()
             if earliest_time > end:
                 break
-            self._run_due_events(min(earliest_time + lookahead, end + 1), end + 1)
+            self._run_due_events(min(earliest_time + lookahead, end + 1))
             self._collapse_heap_if_due()
         self.now = self._progress_times[self._index] = end
 
-    def _run_due_events(self, limit: int, end: int) -> None:
+    def _run_due_events(self, limit: int) -> None:
         count = round_kernels.select_due_nodes(
             self._node_array, self._time_array, limit, self._selected_array
         )
-        if MODE == 3:
-            self._raise_safe_times(self.round_count)
         for index in range(count):
             node: int = self._selected[index]
             position = self._positions[node]
             time = self.nodes[position].get_next_time()
-            node_limit = limit
-            if MODE >= 2:
-                node_limit = max(limit, min(end, self._safe_times[node]))
-            while time < node_limit:
+            while time < limit:
                 time = self._run_event(position, time)
             self._times[node] = time
-
-    def _raise_safe_times(self, round_number: int) -> None:
-        round_kernels.raise_safe_times(
-            self._records, self._graph, self._node_array, self._safe_time_array, round_number
-        )
 
     def _run_early_events(self, end: int) -> None:
         """Run safe events before `end`, node by node, until the other shards have arrived."""
@@ -115,7 +101,13 @@ class Shard(LocalDriver):
                 if has_new_times:
                     return
                 has_new_times = True
-                self._raise_safe_times(self.round_count - 1)
+                round_kernels.raise_safe_times(
+                    self._records,
+                    self._graph,
+                    self._node_array,
+                    self._safe_time_array,
+                    self.round_count - 1,
+                )
             for index in range(count):
                 node: int = self._selected[index]
                 safe_time: int = self._safe_times[node]
