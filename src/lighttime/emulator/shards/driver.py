@@ -28,7 +28,6 @@ _EXIT_TIMEOUT: Final = 10  # seconds
 # Beyond these limits, another core gains little (journal/shards.md).
 _MIN_NODES_PER_JOB: Final = 25
 _MAX_JOB_COUNT: Final = 16
-_MAX_JOB_COUNT_NODES: Final = 1000  # a larger plan has more events per round, and scales further
 _JOBS_PER_PREFETCHER: Final = 8
 
 
@@ -38,8 +37,7 @@ class ShardError(ChildProcessError):
 
 def count_useful_jobs(node_count: int) -> int:
     """Return the most cores that make a replay of `node_count` nodes faster."""
-    max_count = _MAX_JOB_COUNT * max(1, node_count // _MAX_JOB_COUNT_NODES)
-    return max(1, min(max_count, node_count // _MIN_NODES_PER_JOB))
+    return max(1, min(_MAX_JOB_COUNT, node_count // _MIN_NODES_PER_JOB))
 
 
 def choose_job_count(node_count: int, core_count: int) -> int:
