@@ -22,6 +22,12 @@ def get_resident_bytes(pid: int) -> int:
     return 0
 
 
+def get_anonymous_bytes() -> int:
+    """Return the resident bytes of this process, without mapped files and shared memory."""
+    _, resident_count, shared_count, *_ = map(int, Path("/proc/self/statm").read_text().split())
+    return (resident_count - shared_count) * mmap.PAGESIZE
+
+
 def get_available_bytes() -> int:
     """Return the memory and swap space that new processes can use."""
     sizes = re.findall(r"(?:MemAvailable|SwapFree): *(\d+)", Path("/proc/meminfo").read_text())
