@@ -19,6 +19,8 @@ if TYPE_CHECKING:
     from lighttime.tuner.sweep.execution import sweep_scenario as sweep_scenario
     from lighttime.tuner.sweep.result import SweepOptions as SweepOptions
     from lighttime.tuner.tuning import tune_scenario as tune_scenario
+    from lighttime.tuner.whatif.execution import compare_options as compare_options
+    from lighttime.tuner.whatif.result import WhatIfOptions as WhatIfOptions
 else:
     _MODULES = {
         "InputError": "plan.errors",
@@ -26,6 +28,8 @@ else:
         "RunError": "cluster.manifest",
         "SweepOptions": "tuner.sweep.result",
         "TuningOptions": "tuner.result",
+        "WhatIfOptions": "tuner.whatif.result",
+        "compare_options": "tuner.whatif.execution",
         "load_scenario": "scenario.loader",
         "open_run": "api",
         "resume_run": "api",

@@ -14,6 +14,7 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import MILLISECOND, PRIORITY_NAMES, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import SubmissionList
+from lighttime.plan.settings_file import load_settings
 from lighttime.plan.submissions import attach_submissions
 from lighttime.scenario.change_types import NewContact
 from lighttime.scenario.changed_files import load_changed_scenario
@@ -76,7 +77,8 @@ def make_base(random):
     if random.random() < 0.3:
         scenario = replace(scenario, actual=build_run_config(scenario).actual)
     scenario = reduce_to_usable_time(scenario, random.choice([0, 5 * SECOND]))
-    return load_changed_scenario(scenario, scenario.settings, [])
+    settings = load_settings(assignments=random.sample(ASSIGNMENTS, 1), base=scenario.settings)
+    return load_changed_scenario(scenario, settings, [])
 
 
 def make_change(random, plan, time, kinds):

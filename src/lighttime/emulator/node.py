@@ -302,7 +302,11 @@ class EmulatedNode(ChannelOutput):
             return
         flows, settings = context.plan.flows, context.settings
         context.settings = run_config.get_known_settings(time)
-        self._apply_revision(revisions[-1])
+        context.plan = self._revise_plan(revisions[-1], time)
+        if context.settings != settings:
+            self.agent.load_settings(revisions[-1].routing_tables, settings)
+        self.agent.apply_plan_update(revisions[-1].routing_tables)
+        self._traffic.apply_plan_update()
         if context.plan.flows is not flows or context.settings != settings:
             self._traffic.reload_flows()
 

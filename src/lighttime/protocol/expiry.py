@@ -33,7 +33,7 @@ class Expiry:
         self._custodian = custodian
         self._admission = admission
         self._delivery = delivery
-        self._forwarder = forwarder
+        self.forwarder = forwarder
         self._start_time = self._context.now
         # By stream: when a copy that had been forwarded last expired here.
         self._forwarded_expiries: dict[int, int] = {}
@@ -59,7 +59,7 @@ class Expiry:
         if holding.ranges:
             self._custodian.schedule_expiry(holding.ranges[0])
         for report in reports:
-            self._forwarder.dispatch_range(report, QUEUED_NEW)
+            self.forwarder.dispatch_range(report, QUEUED_NEW)
 
     def discard_corrupt(self, bundle_range: BundleRange) -> BundleRange:
         """Replace a bundle of an irreparable submission with a report that is not dispatched."""
@@ -76,7 +76,7 @@ class Expiry:
     def _discard_exported(self, header: Header, sequence: int) -> None:
         holding = self._custodian.get_holding(header)
         for bundle_range in holding.select_ranges(sequence, sequence + 1):
-            self._forwarder.dispatch_range(self.discard_corrupt(bundle_range), QUEUED_NEW)
+            self.forwarder.dispatch_range(self.discard_corrupt(bundle_range), QUEUED_NEW)
 
     def _may_have_left(self, bundle_range: BundleRange) -> bool:
         holding = bundle_range.holding
@@ -113,7 +113,7 @@ class Expiry:
             peer, state = bundle_range.get_final_state()
             if state in (STATE_AT_DESTINATION, STATE_HANDED_OVER):
                 self._delivery.discard_expired(bundle_range)
-            self._forwarder.refund_range(bundle_range)
+            self.forwarder.refund_range(bundle_range)
             self._custodian.release_range(bundle_range, reason)
             holding.record_expiry(
                 bundle_range.first,

@@ -42,7 +42,7 @@ class InterruptionMonitor(Timer):
         self._hop = forwarder.get_hop(span.peer)
         self._state = self._hop.state
         self._transfers = transfers
-        self._forwarder = forwarder
+        self.forwarder = forwarder
         self.silence_start = NEVER  # nothing has arrived since the neighbor fell silent then
         self._probe_timer = CallbackTimer(self._probe_neighbor)
         self._review_timer = CallbackTimer(self._review_transfers)
@@ -128,7 +128,7 @@ class InterruptionMonitor(Timer):
         self.silence_start = NEVER
         self._silence_resume_time = self._state.unavailable_until = 0
         self._probe_timer.cancel()
-        self._forwarder.handle_silence_end(self._hop)
+        self.forwarder.handle_silence_end(self._hop)
 
     def _schedule_probe(self) -> None:
         """Query an avoided neighbor in each pass, so that traffic returns once it answers."""
@@ -146,7 +146,7 @@ class InterruptionMonitor(Timer):
 
     def _avoid_neighbor(self, until: int) -> None:
         self._state.unavailable_until = until
-        self._forwarder.handle_silence(self._hop)
+        self.forwarder.handle_silence(self._hop)
 
     def _update_resume_time(self) -> bool:
         """Return whether the sessions are interrupted, and their blocks may be rerouted."""
@@ -160,7 +160,7 @@ class InterruptionMonitor(Timer):
             self._queued_arrival = round_trip.outbound.find_arrival(resume_time)
             self._repair_arrival = round_trip.outbound.find_arrival(repair_time)
             self._failed_expiries.clear()
-        return resume_time >= NEVER or self._forwarder.router.reroutes_blocks
+        return resume_time >= NEVER or self.forwarder.router.reroutes_blocks
 
     def _find_query_time(self, window_end: int) -> int:
         """Return when neither a query nor its answer would use the interrupted contacts."""
@@ -297,7 +297,7 @@ class InterruptionMonitor(Timer):
         expiry = bundle_range.expiry
         if expiry <= self._failed_expiries.get(key, -1):
             return False
-        next_hop, other_arrival = self._forwarder.estimate_route(bundle_range)
+        next_hop, other_arrival = self.forwarder.estimate_route(bundle_range)
         if next_hop != self._span.peer and other_arrival < min(arrival, expiry + 1):
             return True
         self._failed_expiries[key] = (

@@ -66,7 +66,7 @@ class Neighbor:
         )
         self.back_pressure = BackPressure(span, custodian, forwarder, self.signals)
         self.transfers = TransferTable(span, custodian, forwarder, self.signals, self.back_pressure)
-        aggregator = Aggregator(
+        self._aggregator = aggregator = Aggregator(
             span, self.hop, self.back_pressure, forwarder.router.orders_by_deadline
         )
         self._links = [
@@ -127,6 +127,16 @@ class Neighbor:
         self.span.request_service()
         if self.hop.queues:
             self._interruptions.watch_contact()
+
+    def load_settings(self) -> None:
+        """Follow a new `context.settings`, and the services' current forwarder."""
+        forwarder = self._services.forwarder
+        self.span.load_settings()
+        self._aggregator.by_deadline = forwarder.router.orders_by_deadline
+        self.back_pressure.forwarder = forwarder
+        self.transfers.forwarder = forwarder
+        self._interruptions.forwarder = forwarder
+        self._eviction.forwarder = forwarder
 
     def apply_plan_update(self) -> None:
         self.span.apply_plan_update()

@@ -10,8 +10,8 @@ from lighttime.replay.outcome import Outcome
 from lighttime.replay.ranking import Comparison
 from lighttime.scenario.model import ErrorModel
 
-_SIGNIFICANCE_LEVEL: Final = 0.05
-MIN_RANDOM_SAMPLE_COUNT: Final = math.ceil(math.log2(2 / _SIGNIFICANCE_LEVEL))
+SIGNIFICANCE_LEVEL: Final = 0.05
+MIN_RANDOM_SAMPLE_COUNT: Final = math.ceil(math.log2(2 / SIGNIFICANCE_LEVEL))
 
 
 def is_seed_dependent(
@@ -25,7 +25,7 @@ def is_seed_dependent(
     )
 
 
-def _compute_p_value(win_count: int, loss_count: int) -> float:
+def compute_p_value(win_count: int, loss_count: int) -> float:
     """Return the two-sided probability that chance gives so few losses."""
     count = win_count + loss_count
     return 2 * sum(math.comb(count, losses) for losses in range(loss_count + 1)) / (1 << count)
@@ -37,7 +37,7 @@ def _is_winner(comparison: Comparison, is_random: bool) -> bool:
         return comparison.is_reliably_better
     return any(
         getattr(comparison, name)
-        and _compute_p_value(*comparison.count_wins(name)) <= _SIGNIFICANCE_LEVEL
+        and compute_p_value(*comparison.count_wins(name)) <= SIGNIFICANCE_LEVEL
         for name in ("delivers_more", "is_better")
     )
 

@@ -32,7 +32,7 @@ def _matches_flow(rule: ProductTable, flow: Flow) -> bool:
     return rule.flow is None or any(matches_pattern(rule.flow, name) for name in names)
 
 
-def _list_names(flow: Flow) -> list[str]:
+def list_product_names(flow: Flow) -> list[str]:
     """Return the name of each submission, or nothing if `flow` has no names."""
     if flow.submissions is None or flow.submissions.name_text is None:
         return []
@@ -43,7 +43,7 @@ def _match_rows(rule: ProductTable, flow: Flow) -> NDArray[np.bool_]:
     """Return which rows of the listed `flow` match `rule`."""
     is_match = np.full(flow.count_submissions(NEVER), _matches_flow(rule, flow))
     if rule.name is not None and is_match.any():
-        names = _list_names(flow)
+        names = list_product_names(flow)
         is_match[:] = [bool(name) and matches_pattern(rule.name, name) for name in names] or False
     return is_match
 
@@ -80,7 +80,7 @@ def check_product_rule(rule: ProductTable, plan: Plan, time: int) -> None:
         raise InputError(describe_unknown_name("flow", rule.flow, class_names))
     past_count, future_count = count_matches(rule, flows, time)
     if rule.name is not None and not past_count + future_count:
-        names = dict.fromkeys(name for flow in flows for name in _list_names(flow) if name)
+        names = dict.fromkeys(name for flow in flows for name in list_product_names(flow) if name)
         hint = "" if names else "; only a submissions list has names, so select by `flow`"
         raise InputError(describe_unknown_name("product", rule.name, names) + hint)
     if not future_count:

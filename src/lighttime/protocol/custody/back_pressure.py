@@ -81,7 +81,7 @@ class BackPressure:
         self._context = span.context
         self._hop = forwarder.get_hop(span.peer)
         self._custodian = custodian
-        self._forwarder = forwarder
+        self.forwarder = forwarder
         self._signals = signals
         self.credit = StorageCredit(span.peer, custodian.create_budget(span.peer))
         self._full: dict[int, FullClass] = {}  # those of `NeighborState.full_classes`
@@ -104,7 +104,7 @@ class BackPressure:
     def block_assignment(self, assignment: Assignment, head: BundleRange) -> None:
         """Withdraw `assignment` until there is credit for `head`, its next range."""
         if isinstance(head.decision, ClaimDecision):
-            self._forwarder.submit_range(head, QUEUED_NEIGHBOR_FULL)
+            self.forwarder.submit_range(head, QUEUED_NEIGHBOR_FULL)
             return
         assignment.cancel()
         holding = head.holding
@@ -119,7 +119,7 @@ class BackPressure:
             full.charge, full.encoded_size = holding.charge, head.encoded_size
         full.is_blocked = True
         full.queues[assignment.queue] = None
-        self._forwarder.handle_full_neighbor(assignment)
+        self.forwarder.handle_full_neighbor(assignment)
         if self._last_pass_timer.deadline == NEVER:
             self._context.set_timer(self._last_pass_timer, self._context.now)
         self._await_credit(holding)
@@ -132,7 +132,7 @@ class BackPressure:
         if refused is None:
             refused = self._refused[holding.traffic_class] = RefusedRanges(self._span)
         record_queueing(bundle_range, self._span.peer, 0, HELD_NEIGHBOR_FULL)
-        self._forwarder.refund_range(bundle_range)
+        self.forwarder.refund_range(bundle_range)
         bundle_range.move_to(refused)
         self.refusal_count += 1
         _, window_end = self._span.round_trip.outbound.find_window(context.now)
@@ -221,7 +221,7 @@ class BackPressure:
         self._refused = {key: refused for key, refused in self._refused.items() if refused.size}
         for bundle_range in self.list_refused():
             if self._is_retry_due(bundle_range):
-                self._forwarder.submit_range(bundle_range, QUEUED_RETRY)
+                self.forwarder.submit_range(bundle_range, QUEUED_RETRY)
         free_size = self.credit.get_advertised_free_size()
         self._peak_free_size = free_size if has_progressed else max(free_size, self._peak_free_size)
         if has_progressed:
@@ -256,20 +256,20 @@ class BackPressure:
                     has_resumed = True
                     for assignment in queue.assignments:
                         if assignment.hop is self._hop and assignment.size > 0:
-                            self._forwarder.handle_credit(assignment)
+                            self.forwarder.handle_credit(assignment)
         for key in free_classes:
             del self._full[key]
             self._custodian.budget.add_blocked_hops(key, -1)
         if free_classes:
             self._requested_classes -= free_classes
             self._hop.state.full_classes -= free_classes
-            self._forwarder.handle_free_storage(free_classes)
+            self.forwarder.handle_free_storage(free_classes)
         return has_resumed
 
     def _retry_all_refused(self) -> None:
         self._peak_free_size = self.credit.get_advertised_free_size()
         for bundle_range in self.list_refused():
-            self._forwarder.submit_range(bundle_range, QUEUED_RETRY)
+            self.forwarder.submit_range(bundle_range, QUEUED_RETRY)
 
     def _is_retry_due(self, refused: BundleRange) -> bool:
         """Return False if the bundle would be sent and refused again; it waits for its timer."""
@@ -310,7 +310,7 @@ class BackPressure:
 
     def _has_detour(self) -> bool:
         """Return whether a bundle that waits for the neighbor has a timely route without it."""
-        now, peer, router = self._context.now, self._span.peer, self._forwarder.router
+        now, peer, router = self._context.now, self._span.peer, self.forwarder.router
         return any(
             router.find_detour_arrival(now, destination, peer) < expiry
             for destination, expiry in self._list_expiries()
@@ -318,7 +318,7 @@ class BackPressure:
 
     def _has_route(self, time: int) -> bool:
         """Return whether a bundle that waits for the neighbor has a timely route at `time`."""
-        node, router = self._context.node, self._forwarder.router
+        node, router = self._context.node, self.forwarder.router
         return any(
             router.find_earliest_arrival(node, destination, time)[0] < expiry
             for destination, expiry in self._list_expiries()
@@ -344,7 +344,7 @@ class BackPressure:
     def _list_onward_links(self) -> list[int]:
         """Return the neighbor's links to its next hops for the classes without credit."""
         now, plan = self._context.now, self._context.plan
-        peer, router = self._span.peer, self._forwarder.router
+        peer, router = self._span.peer, self.forwarder.router
         destinations = {get_class_destination(key) for key in self._full} - {peer}
         hops = {router.find_earliest_arrival(peer, node, now)[1] for node in sorted(destinations)}
         links = plan.get_outbound_links(peer)

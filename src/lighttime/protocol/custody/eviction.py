@@ -81,7 +81,7 @@ class EvictionPeer:
         self.advertiser = advertiser
         self.back_pressure = back_pressure
         self._transfers = transfers
-        self._forwarder = forwarder
+        self.forwarder = forwarder
         self.received: Stall | None = None  # in its latest signal
         self.requests: list[CreditRequest] = []
         self.sent: Stall | None = None  # in the latest signal to it
@@ -90,7 +90,7 @@ class EvictionPeer:
 
     def list_ranges(self) -> list[BundleRange]:
         """Return the refused, queued, held and unconfirmed ranges for the peer."""
-        forwarder, peer = self._forwarder, self.span.peer
+        forwarder, peer = self.forwarder, self.span.peer
         ranges = self.back_pressure.list_refused() + forwarder.get_hop(peer).list_ranges()
         ranges += forwarder.list_held_ranges(peer)
         for transfer in self._transfers.transfers:
@@ -175,7 +175,7 @@ class Evictor(Timer):
         self._budget = custodian.budget
         self._division = division
         self._delivery = delivery
-        self._forwarder = forwarder
+        self.forwarder = forwarder
         self.deadlock_distance = min(MAX_DISTANCE, len(self._context.plan.nodes) + 1)
         self.peers: list[EvictionPeer] = []
         self._waiting: dict[EvictionPeer, list[BundleRange]] = {}  # during a review
@@ -247,7 +247,7 @@ class Evictor(Timer):
             self._duplicate_check_time = NEVER
         else:
             for node in self._context.plan.get_neighbors(self._context.node):
-                self._forwarder.get_hop(node).mark_changed()  # adds it to `peers`
+                self.forwarder.get_hop(node).mark_changed()  # adds it to `peers`
             for peer in self.peers:
                 if peer is not grantee:
                     peer.cancel_interrupted_imports()
@@ -498,9 +498,9 @@ class Evictor(Timer):
             bundle_range.split(count)
         if bundle_range.owner is not None and bundle_range.owner.state == STATE_AT_DESTINATION:
             self._delivery.withdraw_fragment(bundle_range)
-        self._forwarder.refund_range(bundle_range)
+        self.forwarder.refund_range(bundle_range)
         start, end = peer.span.round_trip.outbound.find_window(self._context.now)
         valid_until = min(end, start + ADVERTISEMENT_TIMEOUT)
         decision = ClaimDecision(peer.span.peer, bundle_range.count, valid_until, NEVER, [])
-        self._forwarder.bind_range(bundle_range, decision, QUEUED_EXCHANGE)
+        self.forwarder.bind_range(bundle_range, decision, QUEUED_EXCHANGE)
         return decision

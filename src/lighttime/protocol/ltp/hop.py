@@ -34,6 +34,15 @@ class Hop:
         self.queue = queue = SendQueue(context, peer)
         self.transmitters = [Transmitter(context, queue, round_trip, radio) for radio in radios]
 
+    def load_settings(self) -> None:
+        """Follow a new `context.settings`, which has the same segment size."""
+        context = self.context
+        self.parameters = HopParameters(context.plan, context.settings, context.node, self.peer)
+        self.round_trip.set_margin(self.parameters.margin)
+        name = context.settings.timers.policy
+        self.policy = create_timer_policy(name, self.parameters, self.round_trip)
+        self.prober.policy = self.policy
+
     def withdraw_sender(self, sender: DataSender) -> None:
         """Stop transmitting a closed session."""
         for transmitter in self.transmitters:

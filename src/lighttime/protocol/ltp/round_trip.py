@@ -97,6 +97,10 @@ class RoundTripModel:
         self.turnaround: int = context.settings.processing_delay + margin
         self._answerable_until = -1
 
+    def set_margin(self, margin: int) -> None:
+        self.turnaround += margin - self.margin
+        self.margin = margin
+
     def load_contacts(self, table: ContactTable) -> None:
         """Replace the planned contacts, and keep the measured delays."""
         self.outbound.load_contacts(table)

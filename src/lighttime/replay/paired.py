@@ -1,0 +1,97 @@
+"""Ranks candidates by their paired differences on the same samples."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from lighttime.plan.model import FloatArray
+from lighttime.replay.ranking import MIN_LATENCY_GAIN
+from lighttime.replay.selection import SIGNIFICANCE_LEVEL, compute_p_value
+
+
+class Difference(msgspec.Struct, frozen=True):
+    """The mean of paired differences. One random sample gives no confidence interval."""
+
+    mean: float
+    low: float | None
+    high: float | None
+    higher_count: int  # of the samples with a positive difference
+    lower_count: int
+
+
+class Measures(NamedTuple):
+    """A candidate's value in each sample. Lower is better."""
+
+    costs: FloatArray
+    latencies: FloatArray
+
+
+class Rank(NamedTuple):
+    value: int  # 1 if no candidate beats it, and else 1 more than the worst rank of those that do
+    winner_index: int | None = None  # such a candidate
+    measure: str = ""  # in which that one is better
+
+
+def compute_t_quantile(level: float, degrees: int) -> float:
+    """Return the value that Student's t exceeds in magnitude with the probability `level`."""
+    # With t = sqrt(degrees) * tan(angle), the density of the angle is cos(angle) ** (degrees - 1).
+    angles = np.linspace(0, min(math.pi / 2, 12 / math.sqrt(degrees)), 1 << 16)
+    densities = np.cos(angles).clip(0) ** (degrees - 1)
+    shares = np.append(0, (densities[1:] + densities[:-1]).cumsum())
+    return math.sqrt(degrees) * math.tan(np.interp(1 - level, shares / shares[-1], angles))
+
+
+def estimate_difference(
+    differences: FloatArray, is_random: bool, level: float = SIGNIFICANCE_LEVEL
+) -> Difference:
+    """Return the mean of `differences`, with the t interval of confidence 1 - `level`."""
+    mean, count = float(differences.mean()), len(differences)
+    counts = int((differences > 0).sum()), int((differences < 0).sum())
+    if count == 1:
+        bound = None if is_random else mean
+        return Difference(mean, bound, bound, *counts)
+    width = compute_t_quantile(level, count - 1) * float(differences.std(ddof=1)) / math.sqrt(count)
+    return Difference(mean, mean - width, mean + width, *counts)
+
+
+def compute_pair_level(candidate_count: int) -> float:
+    """Return the level at which all pairs together have `SIGNIFICANCE_LEVEL`."""
+    return SIGNIFICANCE_LEVEL / max(1, math.comb(candidate_count, 2))
+
+
+def _is_reliably_positive(differences: FloatArray, is_random: bool, level: float) -> bool:
+    """Return whether the interval or, because one outlier widens that, the sign test says so."""
+    if not differences.mean() > 0:
+        return False
+    item = estimate_difference(differences, is_random, level)
+    return (item.low or 0) > 0 or compute_p_value(item.higher_count, item.lower_count) <= level
+
+
+def _find_advantage(first: Measures, second: Measures, is_random: bool, level: float) -> str:
+    """Return "cost" if `first` costs less, "latency" if it is faster by enough, or else ""."""
+    if _is_reliably_positive(second.costs - first.costs, is_random, level):
+        return "cost"
+    is_faster = first.latencies.mean() < (1 - MIN_LATENCY_GAIN) * second.latencies.mean()
+    is_faster &= _is_reliably_positive(second.latencies - first.latencies, is_random, level)
+    return "latency" if is_faster else ""
+
+
+def rank_candidates(candidates: Sequence[Measures], is_random: bool) -> dict[int, Rank]:
+    """Return the rank of each candidate's index, in order of rank and then of mean cost.
+
+    Only a candidate with no higher mean cost can beat another, so there is no cycle.
+    """
+    level, ranks = compute_pair_level(len(candidates)), dict[int, Rank]()
+    means = [(item.costs.mean(), item.latencies.mean()) for item in candidates]
+    for index in sorted(range(len(candidates)), key=means.__getitem__):
+        rank = Rank(1)
+        for other, other_rank in ranks.items():
+            if other_rank.value >= rank.value and (
+                measure := _find_advantage(candidates[other], candidates[index], is_random, level)
+            ):
+                rank = Rank(other_rank.value + 1, other, measure)
+        ranks[index] = rank
+    return dict(sorted(ranks.items(), key=lambda item: item[1].value))

@@ -1,0 +1,1 @@
+"""`lighttime whatif`: replays of several options on the same samples."""

@@ -1,0 +1,88 @@
+"""The `[[options]]` of `lighttime whatif`, each read as a change."""
+
+import re
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+
+from lighttime.plan.document import Document, raise_problems
+from lighttime.plan.errors import InputError
+from lighttime.plan.settings_file import describe_unused_patterns, load_settings
+from lighttime.plan.toml_file import read_toml
+from lighttime.scenario.change_files import ChangeReader
+from lighttime.scenario.change_types import Change
+from lighttime.scenario.model import Scenario
+from lighttime.scenario.schema import ChangeTable
+
+MAX_OPTION_COUNT: Final = 100
+_MAX_NAME_SIZE: Final = 200  # bytes; the name is that of a directory
+_NAME: Final = re.compile(r"[^\s./\\]([^/\\]*\S)?")
+
+OptionsSource = Path | str | Sequence[Mapping[str, Any]]
+
+
+class _OptionTable(ChangeTable):
+    name: str | None = None
+
+
+class _OptionsTable(msgspec.Struct):
+    options: list[Any]
+
+
+def _open_document(source: OptionsSource) -> tuple[Document, Path]:
+    """Return the options, and the directory that their paths are relative to."""
+    if isinstance(source, Path | str):
+        return read_toml(Path(source)), Path(source).parent
+    if not isinstance(source, Sequence):
+        raise InputError(f"options: expected a path or a list of mappings, got {source!r:.60}")
+
+    def locate_key(key_path: tuple[str | int, ...]) -> str:
+        return "options" + "".join(f"[{part!r}]" for part in key_path[1:])
+
+    return Document({"options": list(source)}, locate_key), Path()
+
+
+def _check_name(name: str, used_names: set[str]) -> str:
+    """Return why `name` cannot name an option, or ""."""
+    if not (_NAME.fullmatch(name) and name.isprintable() and len(name.encode()) <= _MAX_NAME_SIZE):
+        return (
+            f"{name!r} cannot name a directory; use at most {_MAX_NAME_SIZE} bytes, no slash, and "
+            "no leading dot or outer space"
+        )
+    return f"duplicate option name {name!r}" if name.casefold() in used_names else ""
+
+
+def read_options(
+    source: OptionsSource, scenario: Scenario, time: int
+) -> tuple[list[Change], list[str]]:
+    """Return each option as a change from `time` on, described by its name, and the warnings.
+
+    Raises one `InputError` that lists every problem with its line.
+    """
+    document, directory = _open_document(source)
+    table = document.convert_struct(document.data, _OptionsTable)
+    items = table.options if table else []
+    if not (document.problems or 0 < len(items) <= MAX_OPTION_COUNT):
+        document.report_problem(("options",), f"expected 1 to {MAX_OPTION_COUNT} [[options]]")
+    reader = ChangeReader(document, directory, scenario, time)
+    changes, used_names = [], set[str]()
+    known_warnings = describe_unused_patterns(scenario.settings, scenario.plan)
+    for index, item in enumerate(items[:MAX_OPTION_COUNT]):
+        key_path = ("options", index)
+        if (option := document.convert_struct(item, _OptionTable, key_path)) is None:
+            continue
+        name = f"option-{index + 1}" if option.name is None else option.name
+        if problem := _check_name(name, used_names):
+            document.report_problem((*key_path, "name"), problem)
+        used_names.add(name.casefold())
+        problem_count = len(document.problems)
+        changes.append(change := reader.read_change(option, key_path, name))
+        if len(document.problems) == problem_count:
+            settings = load_settings(assignments=change.assignments, base=scenario.settings)
+            for text in describe_unused_patterns(settings, scenario.plan):
+                if text not in known_warnings:  # the option would silently change nothing
+                    document.report_problem((*key_path, "settings"), text)
+    raise_problems(document.problems)
+    return changes, reader.warnings

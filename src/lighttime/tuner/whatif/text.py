@@ -1,0 +1,118 @@
+"""The verdict and the table of options, for the terminal and the page."""
+
+from typing import Final
+
+from lighttime.analysis.formatting import format_percent, format_seconds, format_time, join_names
+from lighttime.analysis.text_table import NO_VALUE, TextTable, escape_controls
+from lighttime.plan.units import describe_size, format_count
+from lighttime.replay.paired import Difference
+from lighttime.scenario.change_types import Change
+from lighttime.scenario.model import Scenario
+from lighttime.scenario.schema import CancellationTable, FaultTable
+from lighttime.tuner.whatif.result import OptionResult, WhatIfSummary
+
+_MAX_LISTED_COUNT: Final = 6
+_OPTION_HEADERS: Final = (
+    "Rank", "Option", "Bytes on time", "Late", "Undelivered", "Dropped", "At risk",
+    "Mean latency", "Cost above the first", "Ranks below",
+)  # fmt: skip
+
+
+def describe_change(scenario: Scenario, change: Change) -> str:
+    plan = scenario.plan
+
+    def describe_period(table: CancellationTable | FaultTable) -> str:
+        times = {"at": getattr(table, "at", None), "from": table.start, "to": table.end}
+        return "".join(
+            f" {word} {format_time(plan, time)}" for word, time in times.items() if time is not None
+        )
+
+    parts = [f"cancel {item.link}{describe_period(item)}" for item in change.cancellations]
+    if contacts := change.new_contacts:
+        hops = join_names(plan.format_hop(item.source, item.destination) for item in contacts)
+        parts.append(f"add {format_count(len(contacts), 'contact')} on {hops}")
+    parts += [
+        f"{item.kind} fault of {item.link or item.node}{describe_period(item)}"
+        for item in change.faults
+    ]
+    for rule in change.products:
+        subject = " of ".join(filter(None, [rule.name, rule.flow]))
+        parts.append(f"drop {subject}" if rule.drop else f"send {subject} as {rule.priority}")
+    parts += [f"set {assignment}" for assignment in change.assignments]
+    if len(parts) > _MAX_LISTED_COUNT:
+        parts[_MAX_LISTED_COUNT:] = [f"{len(parts) - _MAX_LISTED_COUNT:,} more"]
+    return "; ".join(parts) or "no change"
+
+
+def format_mean(value: float) -> str:
+    """Return a mean count, with a decimal place unless it is whole, and never as a false 0."""
+    return f"{value:,.0f}" if value == round(value) else f"{value:,.{1 + (abs(value) < 0.1)}f}"
+
+
+def format_difference(difference: Difference) -> str:
+    if not (difference.higher_count or difference.lower_count):
+        return "0"
+    text = f"{difference.mean:+.3g}"
+    if difference.low is None or difference.low == difference.high:
+        return text
+    return f"{text} ({difference.low:+.3g} to {difference.high:+.3g})"
+
+
+def tabulate_options(summary: WhatIfSummary) -> TextTable:
+    def format_row(option: OptionResult) -> list[str]:
+        on_time_size = summary.offered_bytes - option.compute_mean("missed_bytes")
+        latency = option.compute_mean("mean_latency_s")
+        return [
+            str(option.rank),
+            option.name,
+            format_percent(on_time_size, summary.offered_bytes),
+            *(
+                format_mean(option.compute_mean(f"{name}_count"))
+                for name in ("late", "undelivered")
+            ),
+            f"{option.dropped_count:,}",
+            f"{option.at_risk_count:,}",
+            format_seconds(latency) if latency else NO_VALUE,
+            format_difference(option.cost_difference),
+            f"{option.ranks_below}, by {option.decided_by}" if option.ranks_below else "",
+        ]
+
+    sample_count = len(summary.options[0].samples)
+    caption = (
+        f"Products, of {summary.product_count:,} with {describe_size(summary.offered_bytes)}; "
+        f"means over {format_count(sample_count, 'sample')}. At risk: missed in any sample."
+    )
+    if summary.is_random and sample_count > 1:
+        caption += " In parentheses: 95% confidence for all pairs together."
+    best_rows = [index for index, option in enumerate(summary.options) if option.rank == 1]
+    rows = [*map(format_row, summary.options)]
+    return TextTable("Options", _OPTION_HEADERS, rows, caption, best_rows)
+
+
+def describe_verdict(summary: WhatIfSummary) -> str:
+    first, *others = summary.options
+    sample_count = len(first.samples)
+    names = [option.name for option in summary.options if option.rank == 1]
+    if others and summary.is_random and sample_count == 1:
+        return "One sample cannot rank the options, because chance can explain any difference."
+    if len(names) > 1:
+        return f"{join_names(names, _MAX_LISTED_COUNT)} tie for the first rank."
+    on_time_count = sum(not sample.missed_count for sample in first.samples)
+    effect = (
+        f"every product is on time in {on_time_count:,} of {format_count(sample_count, 'sample')}"
+    )
+    if not on_time_count:
+        effect = (
+            f"it misses {format_mean(first.compute_mean('missed_count'))} of "
+            f"{format_count(summary.product_count, 'product')} on average"
+        )
+    if not others:
+        return f"{first.name}: {effect}."
+    is_by_latency = others[0].decided_by == "latency"
+    return f"{first.name} is best{', by its latency' * is_by_latency}: {effect}."
+
+
+def format_summary(summary: WhatIfSummary) -> str:
+    return (
+        f"{tabulate_options(summary).format_text()}\n{escape_controls(describe_verdict(summary))}"
+    )
