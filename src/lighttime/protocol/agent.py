@@ -11,6 +11,7 @@ from lighttime.ledger.schema import (
 )
 from lighttime.plan.fragments import FRAGMENT_LIMITS_TABLE
 from lighttime.plan.model import IntArray
+from lighttime.plan.settings import Settings
 from lighttime.protocol.admission import Admission
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog import Backlog, BacklogSlice
@@ -74,12 +75,7 @@ class Agent:
         self._create_radios = create_radios
         self._outbound_links, self._inbound_links = plan.group_links_by_neighbor(context.node)
         self._states = {peer: NeighborState() for peer in self._inbound_links}
-        routing, router = self._create_router(routing_tables)
-        self.forwarder: Forwarder = (
-            ClassForwarder(self.custodian, self.delivery, routing, router)
-            if isinstance(router, BalancedRouter)
-            else BundleForwarder(self.custodian, self.delivery, routing, router)
-        )
+        self.forwarder: Forwarder = self._create_forwarder(routing_tables)
         self.expiry: Expiry = Expiry(self.custodian, self.admission, self.delivery, self.forwarder)
         division = StorageDivision(context, self.custodian.budget, routing_tables)
         self._services = NodeServices(
@@ -150,6 +146,19 @@ class Agent:
         self.forwarder.apply_plan_update(routing, router)
         for neighbor in list(self.neighbors.values()):
             neighbor.apply_plan_update()
+
+    def load_settings(self, routing_tables: dict[str, IntArray], previous: Settings) -> None:
+        """Follow `context.settings`, which replace `previous`. `apply_plan_update` must follow."""
+        old, new = previous.routing, self.context.settings.routing
+        if (old.algorithm, old.orders_by_expiry) != (new.algorithm, new.orders_by_expiry):
+            forwarder, services = self._create_forwarder(routing_tables), self._services
+            forwarder.replace_forwarder(self.forwarder)
+            self.forwarder = forwarder
+            self.expiry.forwarder = forwarder
+            services.forwarder = forwarder
+            services.evictor.forwarder = forwarder
+        for neighbor in self.neighbors.values():
+            neighbor.load_settings()
 
     def list_slices(self) -> list[BacklogSlice]:
         """Return the slices of recovered bundles that are not yet expanded."""
@@ -243,6 +252,12 @@ class Agent:
             context.plan, context.settings, routing_tables, context.node, self._states
         )
         return routing, create_router(routing)
+
+    def _create_forwarder(self, routing_tables: dict[str, IntArray]) -> Forwarder:
+        routing, router = self._create_router(routing_tables)
+        if isinstance(router, BalancedRouter):
+            return ClassForwarder(self.custodian, self.delivery, routing, router)
+        return BundleForwarder(self.custodian, self.delivery, routing, router)
 
     def _dispatch_deferred(self, deferred_ranges: RangeList, reason: int) -> None:
         self.dispatch_ranges(deferred_ranges.list_ranges(), reason)

@@ -47,7 +47,7 @@ class Aggregator:
         self._context = span.context
         self._hop = hop
         self._back_pressure = back_pressure
-        self._by_deadline = by_deadline
+        self.by_deadline = by_deadline
         self._expired = _ExpiredRanges(span)
         self.block_key = 0  # of the latest block
         self.block_deadline = NEVER  # for the arrival of that block at the neighbor
@@ -63,7 +63,7 @@ class Aggregator:
         key = NO_KEY
         for heap in self._hop.heaps:
             if self._is_ready(heap, priority, transmitter):
-                if not self._by_deadline:
+                if not self.by_deadline:
                     return 0
                 found = self._find_next(heap)
                 if found is not None:
@@ -220,7 +220,7 @@ class Aggregator:
                 self._back_pressure.block_assignment(assignment, bundle_range)
                 continue
             if not selected:
-                self.block_key = assignment.get_key(bundle_range) if self._by_deadline else 0
+                self.block_key = assignment.get_key(bundle_range) if self.by_deadline else 0
                 self.block_deadline = NEVER
             deadline = assignment.get_hop_deadline(bundle_range)
             self.block_deadline = min(self.block_deadline, deadline)

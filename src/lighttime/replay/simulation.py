@@ -12,6 +12,7 @@ from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.plan.memory import get_resident_bytes
 from lighttime.replay.deliveries import Deliveries
+from lighttime.replay.ledger_digest import LedgerDigest
 from lighttime.replay.meter import OutcomeMeter
 from lighttime.replay.outcome import FirstMisses, Outcome
 from lighttime.scenario.run_config import RunConfig
@@ -38,6 +39,7 @@ class TrialResult(msgspec.Struct, frozen=True):
     error: str = ""
     first_misses: FirstMisses | None = None  # only of a replay that was to stop at them
     deliveries: Deliveries | None = None  # only with `outcome`, and on request
+    digest: str = ""  # that `run` gives; only with `deliveries`
 
 
 def _exceeds_memory(limit: int | None) -> bool:
@@ -87,9 +89,19 @@ def measure_replay(
     run_config: RunConfig, limits: ReplayLimits, *, records_deliveries: bool = False
 ) -> TrialResult:
     meter = OutcomeMeter(run_config, records_deliveries=records_deliveries)
-    result = stream_replay(run_config, limits, meter.add_rows, DRAIN_INTERVAL)
+    digest = LedgerDigest(len(run_config.plan.nodes))
+
+    def add_rows(ledgers: list[bytes]) -> int:
+        if records_deliveries:
+            digest.add_rows(ledgers)
+        return meter.add_rows(ledgers)
+
+    result = stream_replay(run_config, limits, add_rows, DRAIN_INTERVAL)
     if result.plan_time < run_config.plan.end:
         return result
     return msgspec.structs.replace(
-        result, outcome=meter.build_outcome(), deliveries=meter.build_deliveries()
+        result,
+        outcome=meter.build_outcome(),
+        deliveries=meter.build_deliveries(),
+        digest=digest.format_digest() if records_deliveries else "",
     )

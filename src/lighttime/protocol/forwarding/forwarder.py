@@ -167,6 +167,24 @@ class Forwarder:
         self.router = router
         self._submit_bound_ranges()
 
+    def replace_forwarder(self, previous: Forwarder) -> None:
+        """Take the next hops and all waiting bundles of `previous`, which has another router."""
+        ranges = previous.withdraw_ranges()
+        self.hops, self.changed_hops = previous.hops, previous.changed_hops
+        self._queue_count = previous._queue_count
+        for bundle_range in sort_for_routing(ranges):
+            bundle_range.lead_time = 0
+            self.submit_range(bundle_range, QUEUED_RETRY)
+
+    def withdraw_ranges(self) -> list[BundleRange]:
+        """Put all waiting bundles on the work list, and return it. No other call may follow."""
+        self._submit_bound_ranges()
+        for lapse in self._lapses.values():
+            lapse.cancel()
+        for hop in self.hops.values():
+            hop.busy_until = 0
+        return [found for pending in self._pending.values() for found in pending.list_ranges()]
+
     def _submit_bound_ranges(self) -> None:
         """Add every range that is held, or bound to a next hop, to the work list."""
         ranges: list[BundleRange] = []

@@ -22,7 +22,7 @@ def describe_change(scenario: Scenario, change: Change) -> str:
     plan = scenario.plan
 
     def describe_period(table: CancellationTable | FaultTable) -> str:
-        times = {"at": getattr(table, "at", None), "from": table.start, "to": table.end}
+        times = {"at": getattr(table, "at", None), "from": table.start, "until": table.end}
         return "".join(
             f" {word} {format_time(plan, time)}" for word, time in times.items() if time is not None
         )
@@ -84,9 +84,8 @@ def tabulate_options(summary: WhatIfSummary) -> TextTable:
     )
     if summary.is_random and sample_count > 1:
         caption += " In parentheses: 95% confidence for all pairs together."
-    best_rows = [index for index, option in enumerate(summary.options) if option.rank == 1]
     rows = [*map(format_row, summary.options)]
-    return TextTable("Options", _OPTION_HEADERS, rows, caption, best_rows)
+    return TextTable("Options", _OPTION_HEADERS, rows, caption)
 
 
 def describe_verdict(summary: WhatIfSummary) -> str:
