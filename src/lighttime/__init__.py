@@ -14,6 +14,9 @@ if TYPE_CHECKING:
     from lighttime.api import stop_run as stop_run
     from lighttime.cluster.manifest import RunError as RunError
     from lighttime.plan.errors import InputError as InputError
+    from lighttime.scenario.in_memory import apply_changes as apply_changes
+    from lighttime.scenario.in_memory import build_scenario as build_scenario
+    from lighttime.scenario.in_memory import save_scenario as save_scenario
     from lighttime.scenario.loader import load_scenario as load_scenario
     from lighttime.tuner.result import TuningOptions as TuningOptions
     from lighttime.tuner.sweep.execution import sweep_scenario as sweep_scenario
@@ -29,11 +32,14 @@ else:
         "SweepOptions": "tuner.sweep.result",
         "TuningOptions": "tuner.result",
         "WhatIfOptions": "tuner.whatif.result",
+        "apply_changes": "scenario.in_memory",
+        "build_scenario": "scenario.in_memory",
         "compare_options": "tuner.whatif.execution",
         "load_scenario": "scenario.loader",
         "open_run": "api",
         "resume_run": "api",
         "run_scenario": "api",
+        "save_scenario": "scenario.in_memory",
         "stop_run": "api",
         "sweep_scenario": "tuner.sweep.execution",
         "tune_scenario": "tuner.tuning",

@@ -11,6 +11,7 @@ from typing import Final, get_args
 import polars as pl
 
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.pass_table import read_passes
 from lighttime.analysis.submission_table import read_submissions
 from lighttime.analysis.summary import Summary, read_summary
 from lighttime.cluster.launch.launcher import Launcher
@@ -90,6 +91,10 @@ class Run:
     def read_submissions(self) -> pl.DataFrame:
         """Return one row per submission, with its times, outcome and path."""
         return read_submissions(FinishedRun(self.directory))
+
+    def read_passes(self) -> pl.DataFrame:
+        """Return one row per pass of each link, with its capacity, outage and bytes sent."""
+        return read_passes(FinishedRun(self.directory))
 
     def scan_records(self, kind: str, nodes: str | Iterable[str] | None = None) -> pl.LazyFrame:
         """Return the ledger records of `kind`, such as "deliver", at `nodes` (default: all).

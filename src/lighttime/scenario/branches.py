@@ -146,7 +146,7 @@ def resolve_cancellation(scenario: Scenario, table: CancellationTable, time: int
     plan, start = scenario.plan, time if table.start is None else table.start
     _require_future(plan, start, time)
     if table.end is not None and table.end <= start:
-        raise InputError("a cancellation must end after it starts")
+        raise InputError(f"it must end after its start, {describe_plan_time(plan, start)}")
     links = find_links(table.link, table.link_type, plan)
     fault = LinkFault(links, start, table.end or NEVER, outage=True)
     scheduled = restore_schedule(scenario)

@@ -109,8 +109,8 @@ def _open_document(path: Path) -> tuple[Document, Path]:
 class _ScenarioLoader:
     """Reads all files of a scenario, continuing after a problem wherever that is possible."""
 
-    def __init__(self, path: Path) -> None:
-        self.document, self.directory = _open_document(path)
+    def __init__(self, document: Document, directory: Path) -> None:
+        self.document, self.directory = document, directory
         self.problems = self.document.problems
         self.warnings: list[str] = []
         table = self.document.convert_struct(self.document.data, schema.ScenarioTable)
@@ -437,8 +437,15 @@ def inspect_scenario(path: Path) -> tuple[Scenario, list[str]]:
 
     Raises `InputError` only if the planned contacts or the nodes are unreadable.
     """
-    loader = _ScenarioLoader(path)
+    loader = _ScenarioLoader(*_open_document(path))
     return loader.load_files(), loader.problems
+
+
+def load_document(document: Document, directory: Path) -> Scenario:
+    """Load the keys of a `scenario.toml`, whose paths are relative to `directory`."""
+    scenario = _ScenarioLoader(document, directory).load_files()
+    raise_problems(document.problems)
+    return scenario
 
 
 def load_scenario(path: Path | str) -> Scenario:
@@ -446,6 +453,4 @@ def load_scenario(path: Path | str) -> Scenario:
 
     Raises one `InputError` that lists every problem with its file and line.
     """
-    scenario, problems = inspect_scenario(Path(path))
-    raise_problems(problems)
-    return scenario
+    return load_document(*_open_document(Path(path)))

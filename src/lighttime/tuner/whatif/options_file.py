@@ -13,6 +13,7 @@ from lighttime.plan.settings_file import describe_unused_patterns, load_settings
 from lighttime.plan.toml_file import read_toml
 from lighttime.scenario.change_files import ChangeReader
 from lighttime.scenario.change_types import Change
+from lighttime.scenario.in_memory import TableFiles, format_key_path, open_table_files
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.schema import ChangeTable
 
@@ -38,10 +39,7 @@ def _open_document(source: OptionsSource) -> tuple[Document, Path]:
     if not isinstance(source, Sequence):
         raise InputError(f"options: expected a path or a list of mappings, got {source!r:.60}")
 
-    def locate_key(key_path: tuple[str | int, ...]) -> str:
-        return "options" + "".join(f"[{part!r}]" for part in key_path[1:])
-
-    return Document({"options": list(source)}, locate_key), Path()
+    return Document({"options": list(source)}, format_key_path), Path()
 
 
 def _check_name(name: str, used_names: set[str]) -> str:
@@ -61,7 +59,14 @@ def read_options(
 
     Raises one `InputError` that lists every problem with its line.
     """
-    document, directory = _open_document(source)
+    with open_table_files() as files:
+        changes, warnings = _read_document(*_open_document(source), files, scenario, time)
+    return changes, files.shorten_paths(warnings)
+
+
+def _read_document(
+    document: Document, directory: Path, files: TableFiles, scenario: Scenario, time: int
+) -> tuple[list[Change], list[str]]:
     table = document.convert_struct(document.data, _OptionsTable)
     items = table.options if table else []
     if not (document.problems or 0 < len(items) <= MAX_OPTION_COUNT):
@@ -71,6 +76,8 @@ def read_options(
     known_warnings = describe_unused_patterns(scenario.settings, scenario.plan)
     for index, item in enumerate(items[:MAX_OPTION_COUNT]):
         key_path = ("options", index)
+        if isinstance(item, dict) and (rows := item.get("add_contacts")) is not None:
+            item = item | {"add_contacts": files.save_table(f"add_contacts-{index + 1}", rows)}
         if (option := document.convert_struct(item, _OptionTable, key_path)) is None:
             continue
         name = f"option-{index + 1}" if option.name is None else option.name

@@ -132,7 +132,8 @@ class ProductResults:
             return ClassOutcome(
                 *(PRIORITY_NAMES[priority], priority, len(rows), int(sizes.sum())),
                 *(int(is_delivered.sum()), int(sizes.sum(where=is_delivered))),
-                *(len(late), int(products.sizes[late].sum()), 0, 0, 0, 0, 0.0),
+                *(len(late), int(products.sizes[late].sum()), 0, 0, 0, 0),
+                max_deadline_share=0,
                 late_share_sum=float(shares.sum()),
             )
 

@@ -1,0 +1,213 @@
+"""`lighttime whatif` on a rover whose six images need two passes to Earth."""
+
+import json
+import math
+
+import numpy as np
+import polars as pl
+import pytest
+
+import lighttime
+from lighttime.plan.errors import InputError
+from lighttime.replay.paired import Measures, compute_t_quantile, rank_candidates
+from lighttime.replay.runner import InlineExecutor
+from tests.support.commands import capture_command
+
+DAY_ONE = "2030-01-01T"
+
+
+def make_pass(station, start, end):
+    values = {"start": f"{DAY_ONE}{start}:00Z", "end": f"{DAY_ONE}{end}:00Z", "delay": "60 s"}
+    return [
+        {"source": source, "destination": destination, "rate": "20 kbit/s", "loss": 0.01, **values}
+        for source, destination in (("rover", station), (station, "rover"))
+    ]
+
+
+def build_rover_scenario(**keys):
+    """A pass carries 4.5 MB. Each image has 1 MB, and is due at 05:00."""
+    times = ["00:10", "00:20", "01:40", "01:41", "01:42", "01:43", "01:44", "01:45"]
+    images = [
+        {"time": f"{DAY_ONE}{time}:00Z", "name": f"image-{index}", "flow": "images", "size": "1 MB"}
+        | {"source": "rover", "destination": "earth", "deadline": f"{DAY_ONE}05:00:00Z"}
+        for index, time in enumerate(times)
+    ]
+    passes = [make_pass("dss14", f"0{hour}:00", f"0{hour}:30") for hour in (1, 2, 3, 6)]
+    ground = {"start": f"{DAY_ONE}00:00:00Z", "end": f"{DAY_ONE}08:00:00Z", "rate": "1 Gbit/s"}
+    passes += [
+        [{"source": first, "destination": second, "delay": "10 ms", "loss": 0.0, **ground}]
+        for station in ("dss14", "dss43")
+        for first, second in ((station, "earth"), ("earth", station))
+    ]
+    contacts = [row for rows in passes for row in rows]
+    return lighttime.build_scenario(contacts, submissions=images, **keys)
+
+
+CANCEL = [{"link": "rover<->dss*", "start": "3 h", "end": "4 h"}]
+OPTIONS = [
+    {"name": "failed", "cancel": CANCEL},
+    {"name": "borrow", "cancel": CANCEL, "add_contacts": make_pass("dss43", "03:00", "03:30")},
+    {"name": "drop", "cancel": CANCEL, "products": [{"name": "image-7", "drop": True}]},
+    {"name": "urgent", "cancel": CANCEL, "products": [{"name": "*-7", "priority": "expedited"}]},
+    {"name": "as-planned"},
+]
+
+
+def compare_inline(scenario, options, directory, **parameters):
+    defaults = {"at": "90 min", "seed_count": 5, "executor": InlineExecutor(), "job_count": 2}
+    parameters = lighttime.WhatIfOptions(**defaults | parameters)
+    return lighttime.compare_options(scenario, options, directory, parameters)
+
+
+@pytest.fixture(scope="module")
+def result(tmp_path_factory):
+    return compare_inline(build_rover_scenario(), OPTIONS, tmp_path_factory.mktemp("whatif"))
+
+
+def test_equal_options_tie_and_a_dropped_product_is_a_cost(result):
+    options = {option.name: option for option in result.options}
+    assert options["borrow"].rank == options["as-planned"].rank == 1
+    assert 1 < options["failed"].rank < options["drop"].rank
+    assert options["failed"].missed_count_difference.mean == 2
+    assert options["failed"].cost_difference.low > 0
+    assert [sample.late_count for sample in options["drop"].samples] == [1] * 5
+    assert (options["drop"].dropped_count, options["drop"].dropped_bytes) == (1, 10**6)
+
+
+def test_products_have_their_chance_and_margins(result):
+    products = pl.read_csv(result.directory / "products.csv")
+    assert len(products) == 8 * len(OPTIONS)
+    rows = {row["option"]: row for row in products.filter(name="image-7").iter_rows(named=True)}
+    chances = {name: row["on_time_probability"] for name, row in rows.items()}
+    assert chances == {"failed": 0, "borrow": 1, "drop": 0, "urgent": 1, "as-planned": 1}
+    assert rows["drop"]["dropped"] and rows["drop"]["margin_median_s"] == -math.inf
+    assert rows["urgent"]["priority"] == "expedited"
+    assert (
+        2.5 * 3600 < rows["urgent"]["margin_p5_s"] <= rows["urgent"]["margin_median_s"] < 3 * 3600
+    )
+    assert rows["failed"]["margin_median_s"] < -3600
+    delivered = result.volumes.group_by("option").agg(pl.col("mean_bytes").sum())
+    assert dict(delivered.rows()) == dict.fromkeys(chances, 8e6) | {"drop": 7e6}
+
+
+@pytest.mark.parametrize(("name", "in_process"), [("borrow", True), ("urgent", False)])
+def test_run_repeats_a_sample_and_passes_its_audit(result, tmp_path, name, in_process):
+    options = json.loads((result.directory / "whatif.json").read_text())["options"]
+    samples = next(option["samples"] for option in options if option["name"] == name)
+    assert len({sample["digest"] for sample in samples}) == len(samples)
+    path, seed = result.directory / "options" / name, samples[2]["seed"]
+    run = lighttime.run_scenario(path, tmp_path / "run", seed=seed, in_process=in_process)
+    assert run.summary.has_passed and run.summary.digest == samples[2]["digest"]
+
+
+def test_run_directory_keeps_the_past_of_its_seed_and_settings(tmp_path):
+    scenario = build_rover_scenario(error_model={"interrupted": 0.9})
+    options = {"in_process": True, "payload": "virtual"}
+    overrides = {"ltp.block_size": "50 kB"}
+    run = lighttime.run_scenario(scenario, tmp_path / "a", seed=9, overrides=overrides, **options)
+    change = [{"name": "sabr", "settings": {"routing": {"algorithm": "sabr"}}}]
+    compare_inline(run.directory, change, tmp_path / "out", at=f"{DAY_ONE}02:10:00Z", seed_count=1)
+    branch = lighttime.run_scenario(
+        tmp_path / "out/options/sabr", tmp_path / "b", seed=1, **options
+    )
+    expected, bursts = (item.read_records("transmit") for item in (run, branch))
+    is_past = pl.col("time") < 130 * 60 * 10**9
+    assert bursts.filter(is_past).drop("row").equals(expected.filter(is_past).drop("row"))
+    assert len(expected.filter(is_past)) > 50 and not bursts.equals(expected)
+
+
+def test_repeated_command_reuses_its_replays(result, tmp_path):
+    assert result.replay_count == 25
+    scenario, options = build_rover_scenario(), OPTIONS[:2]
+    assert compare_inline(scenario, options, tmp_path, seed_count=1).replay_count == 2
+    assert [
+        option.rank for option in compare_inline(scenario, options, tmp_path, seed_count=1).options
+    ] == [1, 1]
+    assert compare_inline(scenario, options, tmp_path, seed_count=2).replay_count == 2
+
+
+def test_any_setting_can_change_at_time_zero(tmp_path):
+    options = [{"settings": {"nodes": {"rover": {"storage": "3 MB"}}}}, {}]
+    first, second = compare_inline(build_rover_scenario(), options, tmp_path, at=None).options
+    assert (first.name, first.rank, second.name, second.rank) == ("option-2", 1, "option-1", 2)
+    assert second.samples[0].undelivered_count
+
+
+def test_command_prints_the_ranking(tmp_path, capsys):
+    lighttime.save_scenario(build_rover_scenario(), tmp_path / "rover")
+    (tmp_path / "options.toml").write_text(
+        '[[options]]\nname = "=a<b>"\n[[options]]\nname = "down"\n'
+        'faults = [{ kind = "outage", link = "rover<->*", end = 2030-01-01T04:00:00Z }]\n'
+    )
+    paths = tmp_path / "rover", tmp_path / "options.toml", "--out", tmp_path / "out"
+    arguments = "--at", "90min", "--seeds", 3, "--jobs", 2, "--period", "sol"
+    status, output = capture_command(capsys, "whatif", *paths, *arguments)
+    assert status == 0 and "=a<b> is best: every product is on time in 3 of 3 samples" in output
+    page = (tmp_path / "out/report.html").read_text()
+    assert "Delivered per sol" in page and "=a<b>" not in page
+    assert "\n'=a<b>,images,0,image-0," in (tmp_path / "out/products.csv").read_text()
+
+
+REFUSED_LINES = {
+    '  { link = "rover<->dss99" },': "unknown node 'dss99'",
+    '  { link = "rover<->earth" },': "the plan has no link 'rover<->earth'",
+    '  { link = "rover<->dss14", start = "1 h" },': "this changes the past",
+    '  { link = "rover<->dss14", start = "7 h" }]': "has no planned contact",
+    'products = [{ name = "image-9", drop = true },': "unknown product 'image-9'",
+    '  { flow = "imags", drop = true },': "did you mean 'images'",
+    '  { name = "image-0", priority = "bulk" },': "this changes the past",
+    '  { name = "image-7" }]': "either `priority` or `drop = true`",
+    'faults = [{ kind = "lost", link = "rover->dss14", at = "85 min" }]': "this changes the past",
+    'add_contacts = "early.csv"': "early.csv:2: this changes the past",
+    "[[options]]": None,
+    'name = "FIRST"': "duplicate option name",
+    "[options.settings]": None,
+    'nodes.rover.storage = "1 GB"': "nodes.rover.storage cannot change during a run",
+    "[[options]] ": None,
+    'name = "../up"': "cannot name a directory",
+    "cancle = []": "did you mean 'cancel'",
+    'settings = { routing.algorithm = "none" }': "'none'",
+}
+
+
+def test_every_bad_line_is_refused_before_anything_runs(tmp_path):
+    lines = ["[[options]]", 'name = "first"', "cancel = [", *REFUSED_LINES]
+    (path := tmp_path / "options.toml").write_text("\n".join(lines))
+    pl.DataFrame(make_pass("dss43", "01:00", "02:00")[:1]).write_csv(tmp_path / "early.csv")
+    with pytest.raises(InputError) as error:
+        compare_inline(build_rover_scenario(), path, tmp_path / "out")
+    for number, expected in enumerate(REFUSED_LINES.values(), 4):
+        problems = [text for text in error.value.problems if text.startswith(f"{path}:{number}:")]
+        assert [expected in text for text in problems] == [True] * bool(expected), error.value
+    assert not (tmp_path / "out").exists()
+
+
+def test_scenario_changes_in_python_and_has_a_table_of_passes(tmp_path):
+    keys = {key: value for key, value in OPTIONS[1].items() if key != "name"}
+    faults = [{"kind": "cut_short", "link": "rover->dss43", "at": "190 min", "duration": "5 min"}]
+    scenario = lighttime.apply_changes(build_rover_scenario(), "90 min", faults=faults, **keys)
+    run = lighttime.run_scenario(scenario, tmp_path / "run", in_process=True, payload="virtual")
+    passes = run.read_passes().filter(source="rover")
+    assert passes["destination"].to_list() == ["dss14", "dss14", "dss43", "dss14"]
+    assert passes["capacity"].to_list() == [4_500_000] * 4
+    assert passes["outage_s"].to_list() == [0, 0, 300, 0]
+    assert 8e6 < passes["first_size"].sum() < 8.01e6 < passes["sent_size"].sum()
+    with pytest.raises(InputError, match=r"^cancel\[0\]: unknown node"):
+        lighttime.apply_changes(scenario, cancel=[{"link": "x->y"}])
+
+
+@pytest.mark.parametrize(("degrees", "expected"), [(1, 12.706), (4, 2.776), (999, 1.962)])
+def test_t_quantile_matches_the_tables(degrees, expected):
+    assert compute_t_quantile(0.05, degrees) == pytest.approx(expected, abs=0.001)
+
+
+def test_chance_rarely_separates_equal_options_and_pairing_finds_a_small_gain():
+    random, latencies = np.random.default_rng(0), np.ones(20)
+    false_count = 0
+    for _ in range(100):
+        costs = 10 * random.exponential(size=20) + random.exponential(size=(5, 20))
+        ranks = rank_candidates([Measures(row, latencies) for row in costs], is_random=True)
+        false_count += any(rank.value > 1 for rank in ranks.values())
+    assert false_count <= 5
+    pair = [Measures(costs[0] + 0.01, latencies), Measures(costs[0], latencies)]
+    assert rank_candidates(pair, is_random=True) == {1: (1, None, ""), 0: (2, 1, "cost")}
