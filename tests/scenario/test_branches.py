@@ -153,7 +153,7 @@ def select_past(run_config, ledgers, time):
     return records
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(10), 263])  # 263 extends a pass that waited for an antenna
 def test_random_changes_keep_the_ledger_before_their_time(seed):
     random = Random(seed)
     base = make_base(random)
@@ -251,3 +251,12 @@ def test_immutable_setting_is_refused_by_name():
     change = Change("", assignments=("nodes.c.storage=1GB",), time=SECOND)
     with pytest.raises(InputError, match=r"nodes\.c\.storage cannot change during a run"):
         build_run_config(change_scenario(make_passes(), change))
+
+
+def test_parallel_link_is_refused_after_plan_time_0():
+    base = make_scenario([("a", "b", 0, 9, 1e6, 1, 0, "ka"), ("b", "a", 0, 9, 1e6, 1, 0, "x")])
+    contacts = (NewContact(0, 1, 1, 5 * SECOND, 6 * SECOND, 10**6, SECOND),)
+    changed = change_scenario(base, Change("", time=0, new_contacts=contacts))
+    assert len(changed.plan.find_links(0, 1)) == 2
+    with pytest.raises(InputError, match="a parallel link cannot be added"):
+        change_scenario(base, Change("", time=SECOND, new_contacts=contacts))

@@ -28,6 +28,7 @@ from lighttime.scenario.intervals import (
     clip_to_windows,
     find_passes,
     overlay_contacts,
+    splice_contacts,
     subtract_contacts,
 )
 from lighttime.scenario.later_start import drop_superseded_revisions
@@ -178,6 +179,13 @@ def check_new_contact(plan: Plan, contact: NewContact, time: int) -> None:
     _require_future(plan, contact.start, time)
     if contact.start >= plan.end:
         raise InputError(f"the plan has ended by then, at {describe_plan_time(plan, plan.end)}")
+    types = plan.link_type[plan.find_links(contact.source, contact.destination)].tolist()
+    if time and types and contact.link_type not in types:  # LTP would treat the hop differently
+        hop = plan.format_hop(contact.source, contact.destination)
+        raise InputError(
+            f"the plan has no link {hop} of type {plan.link_types[contact.link_type]!r}, and a "
+            f"parallel link cannot be added during a run; use {plan.link_types[types[0]]!r}"
+        )
 
 
 def _delay_fault(fault: LinkFault, link_times: IntArray) -> list[LinkFault]:
@@ -274,6 +282,20 @@ def _change_contacts(
     )
 
 
+def _restore_past_allocation(scenario: Scenario, base: ContactTable, time: int) -> Scenario:
+    """Keep the usable time of `base` for the signals that arrive before `time`.
+
+    Antennas are allocated to whole passes, so a change to a pass's end can move its start.
+    """
+    if not (time and any(node.antennas for node in scenario.plan.nodes)):
+        return scenario
+    times = np.full(len(base.offsets) - 1, time)
+    rows = np.flatnonzero((base.start < time) & (base.end + base.delay > time))
+    np.minimum.at(times, base.link[rows], np.maximum(base.start, time - base.delay)[rows])
+    contacts = splice_contacts(base, scenario.plan.contacts, times)
+    return replace(scenario, plan=replace(scenario.plan, contacts=contacts))
+
+
 def _build_branch(base: Scenario, change: Change, time: int, past_seed: int) -> Scenario:
     for contact in change.new_contacts:
         check_new_contact(base.plan, contact, time)
@@ -295,7 +317,7 @@ def _build_branch(base: Scenario, change: Change, time: int, past_seed: int) -> 
         edit = partial(
             _change_contacts, start=base.start, change=change, cuts=cuts, link_times=link_times
         )
-        scenario = change_schedule(base, edit)
+        scenario = _restore_past_allocation(change_schedule(base, edit), base.plan.contacts, time)
     faults, crashes = [*scenario.faults], [*scenario.crashes]
     for table in change.faults:
         if isinstance(effect := resolve_fault(scenario, table, time), Crash):

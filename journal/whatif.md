@@ -1,0 +1,64 @@
+# What if: one past, paired futures
+
+`whatif` is only useful if its options differ by their change alone. Three things must hold: no ledger
+shows a change before its time, all samples share that past, and a change does not redraw the damage or
+losses of the contacts that it keeps.
+
+## What an option's files hold
+
+| Option | Verdict |
+|---|---|
+| The changed plan as a `[[plan_updates]]` entry, with the past's seed | Damage is drawn per pass, so cancelling half of a pass redraws the other half, and cancelling days of a permanent link makes it damageable. Reprioritized products become flows that the loader sorts, which renumbers streams. |
+| That, plus a copy of the unchanged scenario | Twice the files and the load time, and two copies that a user can edit apart. |
+| The unchanged scenario, and the change as a `[branch]` table | Chosen. One reader checks options and written scenarios. `Scenario` has the changed plan, so `check` and the audit need no case for it; `Branch` keeps the unchanged one for the draws and the past. |
+
+## Where the future would leak
+
+A plan update alone does not hide a change. Each of these reads the whole plan before the run:
+
+| Reader | Now |
+|---|---|
+| A transmitter's schedule: block sizes and link choice use the end of its window | It has the unchanged schedule until the branch. Then it ends its burst and reloads. A cancellation or fault waits for the segment in progress. |
+| Routing tables, fragment sizes, input buffers, the storage forecast | From the unchanged plan, forecast and settings. |
+| The loss model, keyed by link index | A link keeps its index in the unchanged plan. |
+| The antenna allocation, which uses a pass's least and greatest delay | Signals that arrive before the branch keep their allocation. Found by 1 of 200 random networks, in which a contact added at 730 s moved a pass's start at 281 s by 64 µs. |
+| LTP, which treats a hop with parallel links differently, even if one has no contact yet | A parallel link cannot be added after plan time 0. |
+
+A wrong guess: that a crash at the branch must be delayed too, because it shortens a frame in flight.
+That changes only a `RECEIVE` record, which depends on batching and is in no digest.
+
+## Settings and products
+
+Restarting each node with the new settings would permit all of them, but would charge the option up to a
+round trip of airtime per link (`plan-updates.md`). Nodes instead replace their hop parameters and, for
+another router, their forwarder; open sessions continue. Storage, lifetimes and formats are refused by name.
+
+A bundle's priority is in its header and in the audit's evidence, so a rule applies only to products that
+are created after the branch. A flow keeps its index and its earlier sequence numbers, and the
+reprioritized rows form a further flow of its class.
+
+## Ranking
+
+The cost is the tuner's miss score, computed on the scenario's own products and priorities. On an option's
+own traffic, dropping everything would score 0.
+
+A t interval alone calls a tie when one option is worse in every sample but has one large outlier, so a
+sign test can decide too. Five options have ten pairs; at 5% each, equal options would often be ranked, so
+the level is divided by the number of pairs. A rank is 1 more than the worst rank that beats it. Counting
+the winners instead gives equal ranks to two options of which one beats the other.
+
+## Cost
+
+CPU seconds per trial of the Halcyon week, compiled, on a loaded machine, single runs:
+
+| Option at day 3 | Write and load | Plan | Replay |
+|---|---|---|---|
+| The scenario, without a branch, deliveries or digest | 0 | 0.05 | 8.2 |
+| No change | 0.11 | 0.07 | 7.3 |
+| `sabr` | 0.11 | 0.13 | 6.6 |
+| A silent outage and two product rules | 0.14 | 0.13 | 6.9 |
+| Two of three orbiters lose their stations for two days | 0.13 | 3.3 | 21 |
+
+100 trials are four rounds on 32 cores, so the replay binds: about 29 s at 7 s each. An option that
+congests the network costs three times as much, in the planner and the replay. Only forking at the
+branch can go below that.
