@@ -1,7 +1,8 @@
-"""`lighttime whatif` on a rover whose six images need two passes to Earth."""
+"""`lighttime whatif`, its ranking and its Python API."""
 
 import json
 import math
+from pathlib import Path
 
 import numpy as np
 import polars as pl
@@ -10,53 +11,8 @@ import pytest
 import lighttime
 from lighttime.plan.errors import InputError
 from lighttime.replay.paired import Measures, compute_t_quantile, rank_candidates
-from lighttime.replay.runner import InlineExecutor
 from tests.support.commands import capture_command
-
-DAY_ONE = "2030-01-01T"
-
-
-def make_pass(station, start, end):
-    values = {"start": f"{DAY_ONE}{start}:00Z", "end": f"{DAY_ONE}{end}:00Z", "delay": "60 s"}
-    return [
-        {"source": source, "destination": destination, "rate": "20 kbit/s", "loss": 0.01, **values}
-        for source, destination in (("rover", station), (station, "rover"))
-    ]
-
-
-def build_rover_scenario(**keys):
-    """A pass carries 4.5 MB. Each image has 1 MB, and is due at 05:00."""
-    times = ["00:10", "00:20", "01:40", "01:41", "01:42", "01:43", "01:44", "01:45"]
-    images = [
-        {"time": f"{DAY_ONE}{time}:00Z", "name": f"image-{index}", "flow": "images", "size": "1 MB"}
-        | {"source": "rover", "destination": "earth", "deadline": f"{DAY_ONE}05:00:00Z"}
-        for index, time in enumerate(times)
-    ]
-    passes = [make_pass("dss14", f"0{hour}:00", f"0{hour}:30") for hour in (1, 2, 3, 6)]
-    ground = {"start": f"{DAY_ONE}00:00:00Z", "end": f"{DAY_ONE}08:00:00Z", "rate": "1 Gbit/s"}
-    passes += [
-        [{"source": first, "destination": second, "delay": "10 ms", "loss": 0.0, **ground}]
-        for station in ("dss14", "dss43")
-        for first, second in ((station, "earth"), ("earth", station))
-    ]
-    contacts = [row for rows in passes for row in rows]
-    return lighttime.build_scenario(contacts, submissions=images, **keys)
-
-
-CANCEL = [{"link": "rover<->dss*", "start": "3 h", "end": "4 h"}]
-OPTIONS = [
-    {"name": "failed", "cancel": CANCEL},
-    {"name": "borrow", "cancel": CANCEL, "add_contacts": make_pass("dss43", "03:00", "03:30")},
-    {"name": "drop", "cancel": CANCEL, "products": [{"name": "image-7", "drop": True}]},
-    {"name": "urgent", "cancel": CANCEL, "products": [{"name": "*-7", "priority": "expedited"}]},
-    {"name": "as-planned"},
-]
-
-
-def compare_inline(scenario, options, directory, **parameters):
-    defaults = {"at": "90 min", "seed_count": 5, "executor": InlineExecutor(), "job_count": 2}
-    parameters = lighttime.WhatIfOptions(**defaults | parameters)
-    return lighttime.compare_options(scenario, options, directory, parameters)
+from tests.support.whatif import DAY_ONE, OPTIONS, build_rover_scenario, compare_inline, make_pass
 
 
 @pytest.fixture(scope="module")
@@ -211,3 +167,11 @@ def test_chance_rarely_separates_equal_options_and_pairing_finds_a_small_gain():
     assert false_count <= 5
     pair = [Measures(costs[0] + 0.01, latencies), Measures(costs[0], latencies)]
     assert rank_candidates(pair, is_random=True) == {1: (1, None, ""), 0: (2, 1, "cost")}
+
+
+def test_example_notebook_runs(tmp_path, capsys):
+    cells = json.loads((Path(__file__).parents[2] / "examples/whatif.ipynb").read_text())["cells"]
+    source = "\n".join("".join(cell["source"]) for cell in cells if cell["cell_type"] == "code")
+    source = source.replace("mkdtemp()", f"mkdtemp(dir={str(tmp_path)!r})")
+    exec(source.replace("seed_count=30", "seed_count=2"), {})
+    assert capsys.readouterr().out.endswith("True True\n")

@@ -1,15 +1,35 @@
 """A change to a scenario as a plain value, and the branch from which a change holds."""
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
+from lighttime.plan.constants import NEVER
 from lighttime.plan.model import UNSTATED, ContactTable, Flow, IntArray, Schedule
 from lighttime.plan.settings import Settings
-from lighttime.scenario.model import ContactInputs
-from lighttime.scenario.relaxations import Relaxation
+from lighttime.scenario.conditions import ContactInputs
 from lighttime.scenario.run_config import Crash, PlanRevision
 from lighttime.scenario.schema import CancellationTable, FaultTable, ProductTable
+
+Kind = Literal[
+    "outage",  # the link is as planned during `start:end`
+    "rate",  # it has at least its planned rate
+    "delay",  # it has its planned delay
+    "loss",  # it loses no segments
+    "capacity",  # it is `RATE_FACTOR` times as fast
+    "link",  # it has no contacts
+    "storage",  # the node has no storage limit
+    "crash",  # it does not crash at `start`
+    "plan update",  # the first plan takes place
+    "outdated plan",  # all nodes have the last plan from the start
+]
+
+
+class Relaxation(NamedTuple):
+    kind: Kind
+    target: int = -1  # the index of a link or a node
+    start: int = 0
+    end: int = NEVER
 
 
 class AddedContact(NamedTuple):

@@ -91,7 +91,7 @@ def build_scenario(
 
 
 def apply_changes(scenario: Scenario, at: object = None, **keys: Any) -> Scenario:
-    """Return `scenario` with the `keys` of an option of `lighttime whatif`, from the time `at` on."""
+    """Return `scenario` with the `keys` of an option of `lighttime whatif`, from `at` on."""
     time = parse_branch_time(scenario, at)
     with open_table_files() as files:
         if keys.get("add_contacts") is not None:

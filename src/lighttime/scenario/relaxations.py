@@ -3,13 +3,15 @@
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from functools import partial
-from typing import Any, Final, Literal, NamedTuple
+from typing import Any, Final
 
 import numpy as np
 from msgspec import structs
 
-from lighttime.plan.constants import NEVER, UNLIMITED
+from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.model import ContactTable, IntArray
+from lighttime.scenario.change_types import Kind as Kind
+from lighttime.scenario.change_types import Relaxation as Relaxation
 from lighttime.scenario.intervals import (
     clip_to_windows,
     overlay_contacts,
@@ -21,26 +23,6 @@ from lighttime.scenario.schema import MAX_RATE
 from lighttime.scenario.usable_time import change_schedule
 
 RATE_FACTOR: Final = 1000  # by which "capacity" multiplies the rate of a link
-
-Kind = Literal[
-    "outage",  # the link is as planned during `start:end`
-    "rate",  # it has at least its planned rate
-    "delay",  # it has its planned delay
-    "loss",  # it loses no segments
-    "capacity",  # it is `RATE_FACTOR` times as fast
-    "link",  # it has no contacts
-    "storage",  # the node has no storage limit
-    "crash",  # it does not crash at `start`
-    "plan update",  # the first plan takes place
-    "outdated plan",  # all nodes have the last plan from the start
-]
-
-
-class Relaxation(NamedTuple):
-    kind: Kind
-    target: int = -1  # the index of a link or a node
-    start: int = 0
-    end: int = NEVER
 
 
 def _list_targets(relaxations: Iterable[Relaxation], kind: Kind) -> list[int]:

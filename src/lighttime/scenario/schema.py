@@ -9,8 +9,8 @@ from msgspec import Meta
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.document import Document, KeyPath, StructT
 from lighttime.plan.settings import Duration, PositiveCount, PositiveDuration, Size
+from lighttime.scenario.conditions import MAX_SEED, Probability
 from lighttime.scenario.formats.times import MAX_PLAN_TIME
-from lighttime.scenario.model import MAX_SEED, Probability
 
 SCENARIO_FILE_NAME: Final = "scenario.toml"
 SUBMISSIONS_FILE_NAME: Final = "submissions.csv"

@@ -1,0 +1,79 @@
+"""What happens to a plan's links and nodes: faults, the error model and the actual contacts."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from lighttime.plan.constants import NEVER
+from lighttime.plan.model import ContactTable, Schedule
+from lighttime.plan.settings import PositiveDuration
+from lighttime.scenario.run_config import Crash, PlanRevision
+
+Probability = Annotated[float, Meta(ge=0, le=1, extra={"unit": "probability"})]
+MAX_SEED = (1 << 63) - 1
+
+
+class LinkFault(msgspec.Struct, frozen=True):
+    """A scripted change to `links` during `start:end`: an outage, or replaced values."""
+
+    links: list[int]
+    start: int = 0
+    end: int = NEVER
+    outage: bool = False
+    announced: bool = False  # the transmitter knows of the outage and does not radiate
+    rate: int | None = None
+    delay: int | None = None
+    loss: float | None = None
+    burst: int | None = None
+    includes_acquisition: bool = False  # `end` is already that of the acquisition after the outage
+
+
+class CrashModel(msgspec.Struct, frozen=True):
+    """Silent downtimes of one node, which begin as a Poisson process."""
+
+    mean_interval: PositiveDuration
+    duration: PositiveDuration
+
+
+class ErrorModel(msgspec.Struct, frozen=True):
+    """Probabilities that a pass is silently damaged, each in one of four exclusive ways.
+
+    A pass is a maximal sequence of adjacent contacts of one link that does not span the whole
+    plan. Partial damage removes a uniform `min_fraction` to `max_fraction` of its duration.
+    """
+
+    lost: Probability = 0.0
+    late: Probability = 0.0
+    cut_short: Probability = 0.0
+    interrupted: Probability = 0.0
+    min_fraction: Probability = 0.1
+    max_fraction: Probability = 0.5
+    crashes: dict[str, CrashModel] = {}  # keyed by node name, which may contain `*`
+
+    @property
+    def has_outages(self) -> bool:
+        return bool(self.lost or self.late or self.cut_short or self.interrupted)
+
+
+class UncutContacts(msgspec.Struct, frozen=True, eq=False):
+    """The planned contacts of a scenario with a `start` key, in the times of its files.
+
+    The passes before `start` decide which of those in progress have an antenna.
+    """
+
+    start: int
+    contacts: ContactTable
+    schedule: Schedule | None
+    revisions: list[PlanRevision]
+
+
+class ContactInputs(msgspec.Struct, frozen=True, eq=False):
+    """The fields of a `Scenario` that, with its plan, give a run's contacts and crashes."""
+
+    actual: ContactTable | None
+    faults: list[LinkFault]
+    crashes: list[Crash]
+    error_model: ErrorModel
+    uncut: UncutContacts | None
+    time_reference: tuple[int, ...] = ()
