@@ -401,8 +401,8 @@ class TrialRunner:
         if failure_count >= MAX_WORKER_FAILURE_COUNT:
             message = f"a trial lost its worker {failure_count} times: {reason}"
             raise BrokenExecutor(message) from error
-        if failure_count > 1 and item.reservation.pool.kill_trial:  # probably for lack of memory
-            self._allocator.increase_required_memory(item.reservation)
+        if 2 * failure_count >= MAX_WORKER_FAILURE_COUNT and item.reservation.pool.kill_trial:
+            self._allocator.increase_required_memory(item.reservation)  # the probable cause
         self.observer.show_message(f"warning: repeating the trial of a lost worker: {reason}")
 
     def _collect_result(self, future: Future[TrialResult], item: _RunningTrial) -> None:
