@@ -1,7 +1,10 @@
 """Replays each option on the same samples, and ranks the options."""
 
+import os
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import count, repeat
 from pathlib import Path
 from typing import Final
 
@@ -30,7 +33,7 @@ from lighttime.scenario.branch_input import (
 )
 from lighttime.scenario.branches import get_base_scenario
 from lighttime.scenario.change_types import Change
-from lighttime.scenario.changed_files import format_changed_scenario, load_changed_scenario
+from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.products import split_flows
@@ -38,7 +41,7 @@ from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.whatif.options_file import OptionsSource, read_options
 from lighttime.tuner.whatif.output import OUTPUT_NAMES, write_outputs
 from lighttime.tuner.whatif.periods import Periods, list_periods
-from lighttime.tuner.whatif.products import LOW_QUANTILE, ProductResults, ProductTable
+from lighttime.tuner.whatif.products import OptionProducts, ProductTable
 from lighttime.tuner.whatif.result import (
     OptionResult,
     SampleResult,
@@ -48,7 +51,7 @@ from lighttime.tuner.whatif.result import (
 )
 from lighttime.tuner.whatif.text import describe_change
 
-MAX_DELIVERY_COUNT: Final = 10**9  # products times samples, per option; each takes about 30 B
+MAX_DELIVERY_COUNT: Final = 10**9  # products times samples in memory at once; each takes 9 B
 _DIFFERENCE_FIELDS: Final = ("cost", "missed_count", "mean_latency_s")
 
 
@@ -65,45 +68,30 @@ class _Evaluation:
         return np.array([getattr(sample, name) for sample in self.samples], np.float64)
 
 
-def _tabulate_volumes(name: str, results: ProductResults, periods: Periods) -> pl.DataFrame:
-    volumes = results.sum_volumes(periods.bounds)
-    low, high = np.quantile(volumes, [LOW_QUANTILE, 1 - LOW_QUANTILE], 0, method="inverted_cdf")
-    columns = {"mean_bytes": volumes.mean(axis=0), "p5_bytes": low, "p95_bytes": high}
-    return pl.DataFrame({"option": name, "period": periods.labels, **columns})
-
-
-def _evaluate_option(
+def _evaluate_options(
     scenario: Scenario,
     products: ProductTable,
     periods: Periods,
-    change: Change,
-    trials: dict[int, TrialResult],
-) -> _Evaluation:
-    time = change.time or 0
-    rules = (*(scenario.branch.change.products if scenario.branch else ()), *change.products)
-    results = ProductResults.collect_samples(
-        products,
-        split_flows(products.plan.flows, rules, time),
-        [trial.deliveries for trial in trials.values() if trial.deliveries],
-    )
-    is_missed = ~results.is_on_time
-    columns = (
-        results.compute_costs([trial.outcome for trial in trials.values() if trial.outcome]),
-        is_missed.sum(axis=1),
-        is_missed @ products.sizes,
-        (is_missed & results.is_delivered).sum(axis=1),
-        (~results.is_delivered & (results.priorities >= 0)).sum(axis=1),
-        results.compute_mean_latencies(time),
-    )
-    samples = [
-        SampleResult(seed, trial.digest, *values)
-        for (seed, trial), *values in zip(
-            trials.items(), *(column.tolist() for column in columns), strict=True
+    changes: list[Change],
+    seeds: list[int],
+    trials: list[list[TrialResult]],
+) -> list[_Evaluation]:
+    """NumPy and zlib release the GIL, so threads take the samples, and the options that fit."""
+    base_rules = scenario.branch.change.products if scenario.branch else ()
+
+    def evaluate_option(change: Change, results: list[TrialResult]) -> _Evaluation:
+        name, time = change.description, change.time or 0
+        parts = split_flows(products.plan.flows, (*base_rules, *change.products), time)
+        option = OptionProducts(products, parts, periods, len(seeds))
+        samples = [*sample_pool.map(option.add_sample, count(), seeds, results, repeat(time))]
+        return _Evaluation(
+            change, samples, option.tabulate_products(name), option.tabulate_volumes(name)
         )
-    ]
-    name = change.description
-    volumes = _tabulate_volumes(name, results, periods)
-    return _Evaluation(change, samples, results.build_frame(name), volumes)
+
+    core_count = len(os.sched_getaffinity(0))
+    option_count = min(core_count, MAX_DELIVERY_COUNT // (len(products.sizes) * len(seeds)))
+    with ThreadPoolExecutor(core_count) as sample_pool, ThreadPoolExecutor(option_count) as pool:
+        return [*pool.map(evaluate_option, changes, trials)]
 
 
 def _rank_options(
@@ -153,13 +141,13 @@ def _is_random(scenario: Scenario, changes: Sequence[Change]) -> bool:
 def _list_products(scenario: Scenario, seed_count: int) -> ProductTable:
     """Return the products under the flow names that the options' written files give them."""
     plan = get_base_scenario(scenario).plan
-    count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
-    if not count:
+    product_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
+    if not product_count:
         raise InputError(f"{scenario.name}: no flow submits anything, so no option can differ")
-    if count * seed_count > MAX_DELIVERY_COUNT:
+    if product_count * seed_count > MAX_DELIVERY_COUNT:
         raise InputError(
-            f"--seeds {seed_count}: {format_count(count, 'product')} permit at most "
-            f"{MAX_DELIVERY_COUNT // count:,} samples"
+            f"--seeds {seed_count}: {format_count(product_count, 'product')} permit at most "
+            f"{MAX_DELIVERY_COUNT // product_count:,} samples"
         )
     written = load_changed_scenario(get_base_scenario(scenario), scenario.settings, [])
     return ProductTable(written.plan)
@@ -202,12 +190,7 @@ def compare_options(
                 reason = errors[0].strip().rpartition("\n")[2]
                 raise RunError(f"a replay of the option {change.description!r} failed: {reason}")
         is_random = _is_random(scenario, changes)
-        evaluations = [
-            _evaluate_option(
-                scenario, products, periods, change, dict(zip(seeds, row, strict=True))
-            )
-            for change, row in zip(changes, trials, strict=True)
-        ]
+        evaluations = _evaluate_options(scenario, products, periods, changes, seeds, trials)
         ranked = _rank_options(scenario, evaluations, is_random)
         summary = WhatIfSummary(
             scenario=scenario.name,
@@ -227,14 +210,5 @@ def compare_options(
             directory,
             runner.replay_count,
         )
-        option_files = {
-            change.description: format_changed_scenario(
-                scenario,
-                change_settings(scenario.settings, [change]),
-                [change],
-                "An option of `lighttime whatif`. Its change is under [branch].",
-            )
-            for change in changes
-        }
-        write_outputs(result, scenario.plan, periods.unit, option_files)
+        write_outputs(result, scenario, changes, periods.unit)
     return result

@@ -1,8 +1,6 @@
 """What the samples of one option did to each product of the unchanged scenario."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
-from functools import cached_property
+import math
 from typing import Final
 
 import numpy as np
@@ -11,14 +9,22 @@ from msgspec import structs
 
 from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
-from lighttime.plan.model import FloatArray, IntArray, Plan
+from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.submissions import SubmissionIndex
-from lighttime.replay.deliveries import Deliveries
-from lighttime.replay.outcome import ClassOutcome, Outcome
+from lighttime.replay.outcome import Outcome
 from lighttime.replay.ranking import compute_miss_score
+from lighttime.replay.simulation import TrialResult
 from lighttime.scenario.products import FlowPart, list_product_names
+from lighttime.tuner.whatif.periods import Periods
+from lighttime.tuner.whatif.result import SampleResult
 
 LOW_QUANTILE: Final = 0.05
+_DROPPED: Final = -1  # instead of a priority
+_PRIORITIES: Final = range(len(PRIORITY_NAMES))
+
+
+def _sum_sizes(sizes: IntArray) -> tuple[int, int]:
+    return len(sizes), int(sizes.sum())
 
 
 class ProductTable:
@@ -33,6 +39,9 @@ class ProductTable:
         self.created, self.sizes = rows.time, rows.size
         self.deadlines = np.where(rows.deadline < NEVER, rows.time + rows.deadline, NEVER)
         self.priorities = np.array([flow.priority for flow in plan.flows])[self.flow_indexes]
+        self.due_times = self.deadlines.clip(max=NEVER - 1)  # a product is missed after this
+        self.offered = [_sum_sizes(self.sizes[self.priorities == item]) for item in _PRIORITIES]
+        self.frame = self._build_frame()
 
     def locate_rows(self, part: FlowPart) -> IntArray:
         """Return the index of each submission of `part` before the plan's end."""
@@ -40,9 +49,8 @@ class ProductTable:
         rows = np.arange(rows.start, rows.stop) if isinstance(rows, range) else rows
         return np.asarray(self.offsets[part.base_index] + rows)
 
-    @cached_property
-    def frame(self) -> pl.DataFrame:
-        """The columns that all options share. Times are UTC if the plan has an epoch."""
+    def _build_frame(self) -> pl.DataFrame:
+        """Return the columns that all options share. Times are UTC if the plan has an epoch."""
         plan, flows = self.plan, self.plan.flows
         names = pl.Series(dtype=pl.String).extend_constant(None, len(self.sizes))
         for index, flow in enumerate(flows):
@@ -67,113 +75,99 @@ class ProductTable:
         return frame.with_columns(pl.col("deadline").replace(NEVER, None)).with_columns(times)
 
 
-@dataclass(frozen=True)
-class ProductResults:
-    """A product that is dropped or undelivered has the delivery time `NEVER`."""
+class OptionProducts:
+    """Collects the samples of one option. Threads may add different samples at the same time."""
 
-    products: ProductTable
-    priorities: IntArray  # in this option; -1 if it drops the product
-    times: IntArray  # of the deliveries, by sample and product
-
-    @classmethod
-    def collect_samples(
-        cls, products: ProductTable, parts: list[FlowPart], samples: Sequence[Deliveries]
-    ) -> "ProductResults":
-        rows = {part.flow.name: products.locate_rows(part) for part in parts}
-        priorities = np.full(len(products.sizes), -1)
+    def __init__(
+        self, products: ProductTable, parts: list[FlowPart], periods: Periods, sample_count: int
+    ) -> None:
+        self._products = products
+        self._periods = periods
+        self._rows = {part.flow.name: products.locate_rows(part) for part in parts}
+        self._priorities = np.full(len(products.sizes), _DROPPED)
         for part in parts:
-            priorities[rows[part.flow.name]] = part.flow.priority
-        times = np.full((len(samples), len(priorities)), NEVER)
-        for sample_times, sample in zip(times, samples, strict=True):
-            order = np.concatenate([rows[name] for name in sample.flow_names])
-            sample_times[order] = sample.decode_times()
-        return cls(products, priorities, times)
+            self._priorities[self._rows[part.flow.name]] = part.flow.priority
+        self._dropped_count = int((self._priorities == _DROPPED).sum())
+        # By sample and product: the time of the delivery, or `NEVER`.
+        self._times = np.empty((sample_count, len(products.sizes)), np.int64)
+        self._volumes = np.zeros((sample_count, len(periods.labels)))
 
-    @cached_property
-    def is_delivered(self) -> np.ndarray:
-        return self.times < NEVER
+    def add_sample(self, index: int, seed: int, trial: TrialResult, start: int) -> SampleResult:
+        """Record sample number `index`. Its mean latency covers the deliveries from `start` on."""
+        assert trial.outcome and trial.deliveries
+        products, times, bounds = self._products, self._times[index], self._periods.bounds
+        times.fill(NEVER)
+        for name, flow_times in trial.deliveries.split_times().items():
+            times[self._rows[name]] = flow_times
+        sums = np.bincount(bounds.searchsorted(times, "right"), products.sizes, len(bounds) + 1)
+        self._volumes[index] = sums[1:-1]
+        missed = np.flatnonzero(times > products.due_times)
+        late, absent = missed[times[missed] < NEVER], missed[times[missed] == NEVER]
+        latencies = (times - products.created)[(times >= start) & (times < NEVER)]
+        return SampleResult(
+            seed=seed,
+            digest=trial.digest,
+            cost=self._compute_cost(trial.outcome, times, late, absent),
+            missed_count=len(missed),
+            missed_bytes=int(products.sizes[missed].sum()),
+            late_count=len(late),
+            undelivered_count=len(absent) - self._dropped_count,
+            mean_latency_s=float(latencies.sum(dtype=float)) / max(1, len(latencies)) / SECOND,
+        )
 
-    @cached_property
-    def is_on_time(self) -> np.ndarray:
-        return np.asarray(self.is_delivered & (self.times <= self.products.deadlines))
-
-    @cached_property
-    def on_time_chances(self) -> FloatArray:
-        return np.asarray(self.is_on_time.mean(axis=0))
-
-    @cached_property
-    def margins(self) -> tuple[FloatArray, FloatArray]:
-        """The median and `LOW_QUANTILE` of the seconds by which each product precedes its deadline.
-
-        Each is a sample's value: -inf without a delivery, and NaN without a deadline.
-        """
-        latest_first = np.sort(self.times, axis=0)[::-1]
-        deadlines = self.products.deadlines
-
-        def select_margins(quantile: float) -> FloatArray:
-            times = latest_first[max(0, int(np.ceil(quantile * len(latest_first) - 1e-9)) - 1)]
-            margins = np.where(times < NEVER, (deadlines - times) / SECOND, -np.inf)
-            return np.where(deadlines < NEVER, margins, np.nan)
-
-        return select_margins(0.5), select_margins(LOW_QUANTILE)
-
-    def compute_costs(self, outcomes: Sequence[Outcome]) -> FloatArray:
-        """Return each sample's `compute_miss_score` for the products as the scenario states them.
+    def _compute_cost(
+        self, outcome: Outcome, times: IntArray, late: IntArray, absent: IntArray
+    ) -> float:
+        """Return `compute_miss_score` for the products as the scenario states them.
 
         An option therefore gains nothing by dropping a product, or by lowering its priority.
         """
-        products = self.products
+        products, classes = self._products, []
+        for priority, (count, size) in enumerate(products.offered):
+            rows, absent_rows = (
+                item[products.priorities[item] == priority] for item in (late, absent)
+            )
+            lateness = times[rows] - products.deadlines[rows]
+            classes.append(
+                structs.replace(
+                    outcome.priorities[priority],
+                    offered_count=count,
+                    offered_bytes=size,
+                    delivered_count=count - len(absent_rows),
+                    late_count=len(rows),
+                    late_bytes=int(products.sizes[rows].sum()),
+                    late_share_sum=float((lateness / (times[rows] - products.created[rows])).sum()),
+                )
+            )
+        # The score uses only the sum of `delivered_bytes`, which lacks lost best-effort bytes.
+        return compute_miss_score([structs.replace(outcome, priorities=classes)])
 
-        def summarize_priority(sample: int, priority: int, rows: IntArray) -> ClassOutcome:
-            sizes, is_delivered = products.sizes[rows], self.is_delivered[sample, rows]
-            late = rows[is_delivered & ~self.is_on_time[sample, rows]]
-            times = self.times[sample, late]
-            shares = (times - products.deadlines[late]) / (times - products.created[late])
-            return ClassOutcome(
-                *(PRIORITY_NAMES[priority], priority, len(rows), int(sizes.sum())),
-                *(int(is_delivered.sum()), int(sizes.sum(where=is_delivered))),
-                *(len(late), int(products.sizes[late].sum()), 0, 0, 0, 0),
-                max_deadline_share=0,
-                late_share_sum=float(shares.sum()),
+    def tabulate_volumes(self, option_name: str) -> pl.DataFrame:
+        quantiles = [LOW_QUANTILE, 1 - LOW_QUANTILE]
+        low, high = np.quantile(self._volumes, quantiles, 0, method="inverted_cdf")
+        columns = {"mean_bytes": self._volumes.mean(axis=0), "p5_bytes": low, "p95_bytes": high}
+        return pl.DataFrame({"option": option_name, "period": self._periods.labels, **columns})
+
+    def tabulate_products(self, option_name: str) -> pl.DataFrame:
+        """Return this option's rows of `products.csv`. Each margin is that of some sample."""
+        products, sample_count = self._products, len(self._times)
+        self._times.sort(axis=0)
+
+        def select_margins(quantile: float) -> pl.Series:
+            times = self._times[-max(1, math.ceil(round(quantile * sample_count, 6)))]
+            margins = np.where(times < NEVER, (products.deadlines - times) / SECOND, -np.inf)
+            return pl.Series(
+                np.where(products.deadlines < NEVER, margins, np.nan), nan_to_null=True
             )
 
-        groups = [
-            np.flatnonzero(products.priorities == item) for item in range(len(PRIORITY_NAMES))
-        ]
-        costs = []
-        for sample, outcome in enumerate(outcomes):
-            classes = [summarize_priority(sample, *item) for item in enumerate(groups)]
-            # The difference is that of best-effort bytes, which a delivered product can lack.
-            missing_size = sum(item.delivered_bytes for item in classes) - outcome.delivered_bytes
-            size = classes[0].delivered_bytes - missing_size
-            classes[0] = structs.replace(classes[0], delivered_bytes=size)
-            costs.append(compute_miss_score([structs.replace(outcome, priorities=classes)]))
-        return np.array(costs)
-
-    def compute_mean_latencies(self, start: int) -> FloatArray:
-        """Return each sample's mean latency in seconds, of the deliveries from `start` on."""
-        is_counted = self.is_delivered & (self.times >= start)
-        latencies = (self.times - self.products.created) / SECOND
-        return np.asarray(latencies.sum(axis=1, where=is_counted) / is_counted.sum(axis=1).clip(1))
-
-    def sum_volumes(self, bounds: IntArray) -> FloatArray:
-        """Return the bytes delivered between consecutive `bounds`, by sample and period."""
-        sizes = self.products.sizes
-        counts = (
-            np.bincount(bounds.searchsorted(row, "right"), sizes, len(bounds) + 1)
-            for row in self.times
-        )
-        return np.array([row[1:-1] for row in counts])
-
-    def build_frame(self, option_name: str) -> pl.DataFrame:
-        """Return this option's rows of `products.csv`."""
-        median, low = (pl.Series(values, nan_to_null=True) for values in self.margins)
-        return self.products.frame.select(
+        return products.frame.select(
             pl.lit(option_name).alias("option"),
             pl.all(),
-            priority=pl.Series([None, *PRIORITY_NAMES]).gather(self.priorities + 1),
-            dropped=pl.Series(self.priorities < 0),
-            on_time_probability=pl.Series(self.on_time_chances),
-            margin_median_s=median,
-            margin_p5_s=low,
+            priority=pl.Series([None, *PRIORITY_NAMES]).gather(self._priorities + 1),
+            dropped=pl.Series(self._priorities == _DROPPED),
+            on_time_probability=pl.Series(
+                (self._times <= products.due_times).sum(0) / sample_count
+            ),
+            margin_median_s=select_margins(0.5),
+            margin_p5_s=select_margins(LOW_QUANTILE),
         )
