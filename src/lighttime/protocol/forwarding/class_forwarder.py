@@ -194,7 +194,17 @@ class ClassForwarder(Forwarder):
         router.clock = self.context
         self._deferral_end = 0
         self._estimates.clear()
+        self._deadlines = DeadlineTable(routing.plan)
         self._retry_deadlines()
+
+    def withdraw_ranges(self) -> list[BundleRange]:
+        self._wake_up.cancel()
+        ranges = self._deferred.list_ranges() + self._schedule.late.list_ranges()
+        for queue in self._queues.values():
+            ranges += queue.list_ranges()
+        for bundle_range in ranges:
+            self.submit_range(bundle_range, QUEUED_RETRY)
+        return super().withdraw_ranges()
 
     def _retry_deadlines(self) -> None:
         """Route the bundles again that have fallen back to their expiry before their deadline."""
