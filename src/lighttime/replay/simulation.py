@@ -42,9 +42,9 @@ class TrialResult(msgspec.Struct, frozen=True):
     error: str = ""
     first_misses: FirstMisses | None = None  # only of a replay that was to stop at them
     deliveries: Deliveries | None = None  # only with `outcome`, and on request
+    digest: str = ""  # that `run` gives; only with `deliveries`
     prefix: PrefixOutcome | None = None  # only without `outcome`
     cpu_seconds: float = 0  # 0 on node processes
-    digest: str = ""  # that `run` gives; only with `deliveries`
 
 
 def compute_progress(plan: Plan, plan_time: int) -> float:
