@@ -61,6 +61,15 @@ def sweep_command(
     finds_margin: Annotated[
         bool, typer.Option("--find-margin", help="Find the largest load that arrives on time.")
     ] = False,
+    minimum_key: Annotated[
+        str | None,
+        typer.Option(
+            "--find-minimum",
+            metavar="KEY",
+            help="Find the smallest nodes.NODE.storage, flows.FLOW.lifetime or links.A->B.rate "
+            "that stays on time.",
+        ),
+    ] = None,
     settings_path: SettingsOption = None,
     duration: DurationOption = None,
     hosts_path: HostsOption = None,
@@ -72,6 +81,7 @@ def sweep_command(
         variations=_parse_variations(variations or []),
         loads=_parse_loads(loads or ["1"]),
         finds_margin=finds_margin,
+        minimum_key=minimum_key,
         duration=duration,
         hosts_path=hosts_path,
         job_count=job_count,

@@ -34,7 +34,7 @@ from lighttime.replay.pools import PoolAllocator, Reservation, WorkerPool
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.simulation import MAX_TIMEOUT, ReplayLimits, TrialResult, probe_replay
 from lighttime.replay.trial_cost import TrialCost
-from lighttime.replay.worker import Trial, TrialDriver, list_trials
+from lighttime.replay.worker import INPUT_ERROR_PREFIX, Trial, TrialDriver, list_trials
 from lighttime.scenario.changes import Change
 
 MEMORY_SHARE: Final = 0.7  # of the available memory, for all local trials together
@@ -155,6 +155,7 @@ class TrialRunner:
         self.idle_trials: list[Trial] = []
         # Whether a waiting trial displaces those that only earlier batches had requested.
         self.kills_obsolete_trials = False
+        self.expects_refusals = False  # whether an `InputError` is a result instead of a failure
 
     @property
     def error_count(self) -> int:
@@ -428,7 +429,8 @@ class TrialRunner:
 
     def _report_errors(self, keys: Iterable[str]) -> None:
         for key in (self._log.results.keys() & keys) - self._failed_keys:
-            if error := self._log.results[key].error:
+            error = self._log.results[key].error
+            if error and not (self.expects_refusals and error.startswith(INPUT_ERROR_PREFIX)):
                 self._failed_keys.add(key)
                 self.last_error = error.splitlines()[-1]
                 location = f"; details are in {self._log.path}" if self._log.path else ""

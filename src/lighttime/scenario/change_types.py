@@ -71,6 +71,7 @@ class Change(msgspec.Struct, frozen=True):
     deferred_rows: tuple[tuple[int, int], ...] = ()  # listed flows, and a row to omit from each
     parts: tuple["Change", ...] = ()  # the passes or deferrals that it consists of
     relaxations: tuple[Relaxation, ...] = ()  # faults and limits to remove
+    rate_factors: tuple[tuple[int, float], ...] = ()  # links, and a factor for all their rates
     # `assignments` and the fields below hold from this time, and no node knows of them earlier.
     # The other edits above are always known from the start. The fields below need a `time`.
     time: int | None = None
@@ -82,7 +83,11 @@ class Change(msgspec.Struct, frozen=True):
     @property
     def needs_scenario(self) -> bool:
         """Whether the user gets it as a scenario's files, instead of options of `run`."""
-        return self.is_request or bool(self.added_contacts) or self.time is not None
+        return (
+            self.is_request
+            or bool(self.added_contacts or self.rate_factors)
+            or self.time is not None
+        )
 
     @property
     def affects_plan(self) -> bool:
@@ -91,7 +96,7 @@ class Change(msgspec.Struct, frozen=True):
     @property
     def edits_base(self) -> bool:
         """Whether it has edits of the plan that nodes know from the start."""
-        edits = self.added_contacts, self.kept_counts, self.deferred_rows
+        edits = self.added_contacts, self.kept_counts, self.deferred_rows, self.rate_factors
         return any((*edits, self.lost_pass, self.crash)) or self.load != 1
 
 

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from msgspec import structs
 
-from lighttime.plan.model import ContactTable, Flow, Plan
+from lighttime.plan.model import ContactTable, Flow, IntArray, Plan
 from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings, split_assignment
@@ -24,8 +24,8 @@ from lighttime.scenario.intervals import (
     subtract_contacts,
 )
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.relaxations import relax_scenario
-from lighttime.scenario.schema import FaultTable
+from lighttime.scenario.relaxations import change_tables, relax_scenario
+from lighttime.scenario.schema import MAX_RATE, FaultTable
 from lighttime.scenario.usable_time import change_schedule
 
 
@@ -170,6 +170,30 @@ def _add_contacts(scenario: Scenario, contacts: list[AddedContact]) -> Scenario:
     )
 
 
+def _scale_rates(scenario: Scenario, rate_factors: dict[int, float]) -> Scenario:
+    """Multiply the planned and the actual rates of each link, and those that faults set."""
+    factors = np.ones(len(scenario.plan.link_source))
+    factors[[*rate_factors]] = [*rate_factors.values()]
+
+    def scale_rates(rates: IntArray | int, links: IntArray | int) -> IntArray:
+        return np.asarray(np.rint(rates * factors[links]).clip(1, MAX_RATE), np.int64)
+
+    def scale_table(table: ContactTable) -> ContactTable:
+        return replace(table, rate=scale_rates(table.rate, table.link))
+
+    faults = []
+    for fault in scenario.faults:
+        if fault.rate is None:
+            faults.append(fault)
+        else:
+            faults += (
+                structs.replace(fault, links=[link], rate=int(scale_rates(fault.rate, link)))
+                for link in fault.links
+            )
+    scenario = change_schedule(scenario, partial(change_tables, change=scale_table))
+    return replace(scenario, faults=faults)
+
+
 def change_scenario(scenario: Scenario, change: Change) -> Scenario:
     """Apply all of `change` except the assignments that `change_settings` applies."""
     scenario = relax_scenario(scenario, change.relaxations)
@@ -181,6 +205,8 @@ def change_scenario(scenario: Scenario, change: Change) -> Scenario:
 
 
 def _edit_base(scenario: Scenario, change: Change) -> Scenario:
+    if change.rate_factors:
+        scenario = _scale_rates(scenario, dict(change.rate_factors))
     if change.added_contacts:
         contacts = [
             AddedContact(link, *(time + scenario.start for time in times))

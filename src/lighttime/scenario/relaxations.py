@@ -51,7 +51,8 @@ def _restore_contacts(
     return replace(actual, **columns)
 
 
-def _change_tables(scenario: Scenario, change: Callable[[ContactTable], ContactTable]) -> Scenario:
+def change_tables(scenario: Scenario, change: Callable[[ContactTable], ContactTable]) -> Scenario:
+    """Apply `change` to the planned and the actual contacts, and to each revision."""
     return replace(
         scenario,
         plan=replace(scenario.plan, contacts=change(scenario.plan.contacts)),
@@ -118,4 +119,4 @@ def relax_scenario(scenario: Scenario, relaxations: Sequence[Relaxation]) -> Sce
     if not (faster or removed):
         return scenario
     change = partial(_change_links, faster=faster, removed=removed)
-    return change_schedule(scenario, partial(_change_tables, change=change))
+    return change_schedule(scenario, partial(change_tables, change=change))

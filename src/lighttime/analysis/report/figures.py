@@ -22,6 +22,7 @@ PURPLE: Final = "#8559b5"
 SLATE: Final = "#5a6877"
 GRAY: Final = "#d5dce4"
 SERIES_COLORS: Final = (BLUE, TEAL, PURPLE, ORANGE, "#8c6d46", "#d670ad", "#7fb8e6", SLATE)
+SIZE_AXIS: Final[JsonObject] = {"ticksuffix": "B", "tickformat": "~s", "hoverformat": ".3~s"}
 _MAX_LABEL_LENGTH: Final = 44
 _MARKERS: Final = ({"size": 7}, {"size": 13, "symbol": "circle-open", "line": {"width": 2}})
 _BAR_HEIGHT: Final = 30  # Firefox measures labels taller, and hides them in lower bars
@@ -163,6 +164,25 @@ def build_bar_chart(
     if not is_stacked:
         layout["margin"]["r"] = 56  # for the label of the longest bar
     return Chart(title, data, layout, caption, is_half_width)
+
+
+def build_peak_storage_chart(
+    names: Sequence[str], series: Mapping[str, Sequence[int]], caption: str = ""
+) -> Chart:
+    """Return a bar in bytes for each node and series. The nodes are in order of their peaks."""
+    peaks = np.array([*series.values()], np.int64).reshape(-1, len(names))
+    nodes = np.argsort(-peaks.max(axis=0, initial=0), kind="stable")
+    x = escape_distinct_labels([names[node] for node in nodes])
+    data: list[JsonObject] = [
+        {"type": "bar", "name": label, "x": x, "y": values[nodes].tolist()}
+        for label, values in zip(escape_distinct_labels([*series]), peaks, strict=True)
+    ]
+    colors = list_series_colors(len(data))
+    yaxis = SIZE_AXIS | {"fixedrange": False}
+    layout = build_layout(
+        360, {"type": "category"}, yaxis, colorway=colors, showlegend=len(data) > 1
+    )
+    return Chart("Peak storage of each node", data, layout, caption)
 
 
 def build_scatter_chart(

@@ -15,7 +15,7 @@ from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import format_seconds
 from lighttime.analysis.plan_deviations import list_deviations
 from lighttime.analysis.report import summary_blocks
-from lighttime.analysis.report.figures import TimeScale
+from lighttime.analysis.report.figures import TimeScale, build_peak_storage_chart
 from lighttime.analysis.report.link_activity import (
     LinkActivity,
     compute_axis_end,
@@ -234,6 +234,8 @@ def build_run_page(
     charts = [summary_blocks.build_airtime_chart(labels, airtimes)]
     if summary.latency:
         charts.append(summary_blocks.build_latency_chart(summary))
+    peaks = {"peak": [node.peak_storage_bytes for node in summary.nodes]}
+    storage_chart = build_peak_storage_chart([node.name for node in summary.nodes], peaks)
     shortened = tabulate_shortened_passes(plan, _MAX_SHORTENED_PASS_COUNT, run.reached_time)
     shortened_callout = Callout(
         shortened.title, "listed under Details", [shortened.caption], level="warning"
@@ -278,6 +280,7 @@ def build_run_page(
             Section("Network", [network]),
             Section("Timeline", time_charts),
             Section("Airtime and latency", charts),
+            Section("Storage", [storage_chart]),
             Section("Audit", summary_blocks.tabulate_audit(summary)),
             Section("Details", [*(table for table in tables if table.rows), settings]),
         ],

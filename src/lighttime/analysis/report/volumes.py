@@ -15,6 +15,7 @@ from lighttime.analysis.report.figures import (
     PURPLE,
     RED,
     SERIES_COLORS,
+    SIZE_AXIS,
     SLATE,
     TimeScale,
     build_layout,
@@ -36,7 +37,6 @@ _FAILURE_SERIES: Final = (
     ("expired", RED, [Outcome.EXPIRED, Outcome.REPORT_PENDING]),
 )
 _MIN_FULL_SCALE_PERCENT: Final = 25
-_SIZE_AXIS: Final = {"ticksuffix": "B", "tickformat": "~s", "hoverformat": ".3~s"}
 
 
 def _create_grid(end: int) -> IntArray:
@@ -120,7 +120,7 @@ def build_delivery_chart(run: FinishedRun, scale: TimeScale, bound: int, caption
         if client_size := sum(flow.bytes.offered for flow in client_flows):
             caption += f" The line adds the {describe_size(client_size)} that clients offered."
         data.append(_build_limit("capacity bound", x, bound + client_size, PURPLE))
-    return _build_time_chart("Offered against delivered", data, scale, _SIZE_AXIS, caption)
+    return _build_time_chart("Offered against delivered", data, scale, SIZE_AXIS, caption)
 
 
 def build_delivery_comparison(runs: dict[str, FinishedRun], scale: TimeScale) -> Chart:
@@ -130,7 +130,7 @@ def build_delivery_comparison(runs: dict[str, FinishedRun], scale: TimeScale) ->
         grid = _create_grid(run.end_time)
         sizes = _accumulate_sizes(run, schema.DELIVER, grid)
         data.append(_build_line(escape_label(label), scale.convert_times(grid), sizes, color))
-    return _build_time_chart("Delivered over time", data, scale, _SIZE_AXIS, "")
+    return _build_time_chart("Delivered over time", data, scale, SIZE_AXIS, "")
 
 
 def _build_storage_chart(
@@ -154,7 +154,7 @@ def _build_storage_chart(
             f"Showing the {len(data)} fullest of {len(nodes):,} nodes; the node table has all."
         )
     if not summaries[nodes[0]].storage_bytes:
-        return _build_time_chart("Storage without a budget", data, scale, _SIZE_AXIS, caption)
+        return _build_time_chart("Storage without a budget", data, scale, SIZE_AXIS, caption)
     yaxis: JsonObject = {"ticksuffix": "%", "hoverformat": ".3~r", "exponentformat": "none"}
     if max(data[0]["y"]) >= _MIN_FULL_SCALE_PERCENT:
         data.append(_build_limit("budget", x, 100, RED))

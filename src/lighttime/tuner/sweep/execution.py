@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import product
 from pathlib import Path
 from typing import Final
@@ -18,17 +18,19 @@ from lighttime.replay.runner import Observer, TrialRunner, open_runner
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.selection import is_seed_dependent
 from lighttime.replay.worker import list_trials
+from lighttime.scenario.changed_files import format_changed_scenario
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_contacts
 from lighttime.scenario.traffic_limit import may_exceed_traffic_limit
-from lighttime.tuner.sweep.output import OUTPUT_NAMES, build_frame, write_outputs
-from lighttime.tuner.sweep.result import Margin, SweepOptions, SweepResult, Variant
+from lighttime.tuner.sweep.minimum import MinimumSearch, find_minimums, list_unseen_samples
+from lighttime.tuner.sweep.output import OUTPUT_NAMES, SCENARIOS_NAME, build_frame, write_outputs
+from lighttime.tuner.sweep.quantities import STEPS_PER_DOUBLING, Quantity, parse_quantity
+from lighttime.tuner.sweep.result import Margin, Minimum, SweepOptions, SweepResult, Variant
 from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.tuning import prepare_scenario
 
 MAX_TRIAL_COUNT: Final = 100_000
-STEPS_PER_DOUBLING: Final = 16  # adjacent loads differ by less than 5%
 _UNIT_STEP: Final = 6 * STEPS_PER_DOUBLING
 MARGIN_LOADS: Final = [  # 1/64 to 4,096
     float(f"{2 ** (step / STEPS_PER_DOUBLING):.4g}")
@@ -96,6 +98,37 @@ class _Grid:
             for variant, bracket in brackets.items()
         ]
 
+    def find_minimums(
+        self, quantity: Quantity, loads: list[float], uses_seed: bool
+    ) -> tuple[list[Minimum], dict[str, str]]:
+        """Return the minimum for each variant and load, and the files of those of a rate."""
+        samples = self.samples if uses_seed else self.samples[:1]
+        searches = [
+            MinimumSearch(
+                self.runner,
+                quantity,
+                variant,
+                settings,
+                load,
+                samples,
+                [*self.outcomes[variant, load].values()],
+            )
+            for (variant, settings), load in product(self.variants.items(), dict.fromkeys(loads))
+        ]
+        minimums = find_minimums(self.runner, searches, list_unseen_samples(samples) * uses_seed)
+        files: dict[str, str] = {}
+        for index, (search, minimum) in enumerate(zip(searches, minimums, strict=True)):
+            if minimum.value and not minimum.assignments:
+                name = f"{SCENARIOS_NAME}/{index + 1}"
+                minimums[index] = replace(minimum, scenario_name=name)
+                changes = search.list_changes(minimum.value)
+                header = (
+                    f"The scenario with {quantity.key} = {quantity.format_value(minimum.value)}."
+                )
+                texts = format_changed_scenario(self.scenario, search.settings, changes, header)
+                files |= {f"{name}/{file_name}": text for file_name, text in texts.items()}
+        return minimums, files
+
 
 def _list_variants(scenario: Scenario, options: SweepOptions) -> dict[Variant, Settings]:
     axes = [[(key, str(value)) for value in values] for key, values in options.variations.items()]
@@ -125,6 +158,8 @@ def sweep_scenario(
     options, directory = options or SweepOptions(), Path(output_directory)
     scenario = prepare_scenario(scenario, options.duration, "sweep")
     variants, loads = _list_variants(scenario, options), list(map(float, options.loads))
+    key = options.minimum_key
+    quantity = None if key is None else parse_quantity(key, scenario)
     observer = observer or Observer()
     old_warnings = describe_unused_patterns(scenario.settings, scenario.plan)
     for warning in describe_unused_patterns(next(iter(variants.values())), scenario.plan):
@@ -136,19 +171,25 @@ def sweep_scenario(
         build_run_config(scenario, settings)  # refuses a storage budget below the backlog
     seeds = range(scenario.seed, scenario.seed + options.seed_count)
     samples = [Sample(seed & MAX_SEED, is_recorded=True) for seed in seeds]
+    actual = resolve_contacts(scenario, scenario.seed)[1]
+    uses_seed = is_seed_dependent(scenario.error_model, actual, variants.values())
     workers = options.job_count, bind_hosts(options.hosts_path), options.executor
     with claim_directory(directory, "sweep", OUTPUT_NAMES):
         with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
             grid = _Grid(scenario, runner, variants, samples)
             grid.replay_points("Replaying", product(variants, loads))
             margins = grid.find_margins() if options.finds_margin else []
+            minimums, files = (
+                grid.find_minimums(quantity, loads, uses_seed) if quantity else ([], {})
+            )
         ranks = {variant: rank for rank, variant in enumerate(variants)}
         points = sorted(grid.outcomes, key=lambda point: (ranks[point[0]], point[1]))
         finished = {point: grid.outcomes[point] for point in points if grid.outcomes[point]}
         outcomes = {point: list(by_seed.values()) for point, by_seed in finished.items()}
         counts = runner.error_count, runner.replay_count
-        actual = resolve_contacts(scenario, scenario.seed)[1]
-        uses_seed = is_seed_dependent(scenario.error_model, actual, variants.values())
-        result = SweepResult(build_frame(finished), margins, outcomes, *counts, uses_seed)
-        write_outputs(directory, scenario.name, result)
+        names = [node.name for node in scenario.plan.nodes]
+        result = SweepResult(
+            build_frame(finished), margins, outcomes, *counts, uses_seed, minimums, names
+        )
+        write_outputs(directory, scenario.name, result, files)
     return result

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
+from itertools import islice
 from pathlib import Path
 from statistics import fmean
 from typing import Final
@@ -12,6 +13,7 @@ import polars as pl
 from lighttime.analysis.formatting import join_names
 from lighttime.analysis.report.figures import (
     build_layout,
+    build_peak_storage_chart,
     escape_distinct_labels,
     list_series_colors,
 )
@@ -25,13 +27,24 @@ from lighttime.replay.outcome import Outcome
 from lighttime.replay.selection import MIN_RANDOM_SAMPLE_COUNT, select_best
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.output.tables import summarize_outcomes
+from lighttime.tuner.sweep.minimum_output import describe_case, describe_minimum, plot_tested_values
 from lighttime.tuner.sweep.result import Margin, SweepResult, Variant, describe_variant
 
 FRAME_NAME: Final = "sweep.parquet"
 TABLE_NAME: Final = "sweep.txt"
 PAGE_NAME: Final = "sweep.html"
 MARGINS_NAME: Final = "margins.json"
-OUTPUT_NAMES: Final = (FRAME_NAME, TABLE_NAME, PAGE_NAME, MARGINS_NAME)
+MINIMUMS_NAME: Final = "minimums.json"
+SCENARIOS_NAME: Final = "minimums"
+OUTPUT_NAMES: Final = (
+    FRAME_NAME,
+    TABLE_NAME,
+    PAGE_NAME,
+    MARGINS_NAME,
+    MINIMUMS_NAME,
+    SCENARIOS_NAME,
+)
+_MAX_STORAGE_SERIES_COUNT: Final = 8
 
 
 def build_frame(outcomes: Mapping[tuple[Variant, float], Mapping[int, Outcome]]) -> pl.DataFrame:
@@ -94,6 +107,10 @@ def _describe_margins(result: SweepResult) -> list[str]:
     return lines
 
 
+def _describe_minimums(result: SweepResult) -> list[str]:
+    return [line for minimum in result.minimums for line in describe_minimum(minimum)]
+
+
 def _describe_winners(result: SweepResult) -> Iterator[str]:
     """Rank the variants at each load that they all replayed with every seed."""
     variants = list(dict.fromkeys(variant for variant, _ in result.outcomes))
@@ -130,7 +147,7 @@ def _list_ineffective_keys(result: SweepResult) -> Iterator[str]:
 
 
 def format_sweep(result: SweepResult) -> str:
-    lines = [*_describe_winners(result), *_describe_margins(result)]
+    lines = [*_describe_winners(result), *_describe_margins(result), *_describe_minimums(result)]
     lines += _list_ineffective_keys(result)
     return "\n".join([tabulate_sweep(result).format_text(), *map(escape_controls, lines)])
 
@@ -164,6 +181,24 @@ def _plot_measure(
     return Chart(title, data, layout, "Mean and range over the seeds.", is_half_width=True)
 
 
+def _plot_peak_storage(result: SweepResult) -> Chart:
+    series = {
+        ", ".join(filter(None, ["at the minimum", describe_case(item)])): [
+            *item.peak_storage_bytes.values()
+        ]
+        for item in result.minimums
+        if item.value
+    }
+    for (variant, load), outcomes in result.outcomes.items():
+        label = ", ".join([*(value for _, value in variant), f"load {load:g}"])
+        series[label] = [*map(max, zip(*(item.peak_storage for item in outcomes), strict=True))]
+    caption = "The largest over the seeds."
+    if len(series) > _MAX_STORAGE_SERIES_COUNT:
+        caption += f" Showing the first {_MAX_STORAGE_SERIES_COUNT} of {len(series):,} cases."
+    shown = dict(islice(series.items(), _MAX_STORAGE_SERIES_COUNT))
+    return build_peak_storage_chart(result.node_names, shown, caption)
+
+
 def build_sweep_page(name: str, result: SweepResult) -> Page:
     outcomes = [outcome for items in result.outcomes.values() for outcome in items]
     on_time_count = sum(outcome.is_on_time for outcome in outcomes)
@@ -187,6 +222,7 @@ def build_sweep_page(name: str, result: SweepResult) -> Page:
     texts: list[tuple[str, list[str], Level]] = [
         ("Ranking", list(_describe_winners(result)), "neutral"),
         ("Traffic margin", _describe_margins(result), "neutral"),
+        ("Minimum", [*map(str.strip, _describe_minimums(result))], "neutral"),
         ("Keys without effect", list(_list_ineffective_keys(result)), "warning"),
     ]
     verdict = f"{on_time_count:,} of {len(outcomes):,} replays delivered everything on time."
@@ -198,11 +234,21 @@ def build_sweep_page(name: str, result: SweepResult) -> Page:
         verdict=verdict,
         level="ok" if on_time_count == len(outcomes) + result.failure_count else "warning",
         callouts=[Callout(title, "", lines, level=level) for title, lines, level in texts if lines],
-        sections=[Section("Results", [*charts, tabulate_sweep(result)])],
+        sections=[
+            *(
+                [Section("Minimum", [plot_tested_values(result.minimums)])]
+                if result.minimums
+                else []
+            ),
+            Section("Results", [*charts, tabulate_sweep(result)]),
+            *([Section("Storage", [_plot_peak_storage(result)])] if result.node_names else []),
+        ],
     )
 
 
-def write_outputs(directory: Path, name: str, result: SweepResult) -> None:
+def write_outputs(
+    directory: Path, name: str, result: SweepResult, scenario_files: Mapping[str, str]
+) -> None:
     archive_outputs(directory, OUTPUT_NAMES)
     with replace_file(directory / FRAME_NAME) as path, path.open("wb") as file:
         result.frame.write_parquet(file)  # Polars would expand "~" in a path, and needs UTF-8
@@ -212,4 +258,6 @@ def write_outputs(directory: Path, name: str, result: SweepResult) -> None:
     }
     if result.margins:
         files[MARGINS_NAME] = msgspec.json.encode(result.margins).decode() + "\n"
-    write_files(directory, files)
+    if result.minimums:
+        files[MINIMUMS_NAME] = msgspec.json.encode(result.minimums).decode() + "\n"
+    write_files(directory, {**files, **scenario_files})

@@ -28,6 +28,7 @@ class SweepOptions:
     hosts_path: Path | str | None = None
     job_count: int | None = None
     executor: Executor | None = None  # runs the trials, `job_count` at a time
+    minimum_key: str | None = None  # as for `--find-minimum`
 
     def __post_init__(self) -> None:
         if not (isinstance(self.seed_count, int) and self.seed_count > 0):
@@ -41,6 +42,10 @@ class SweepOptions:
             list(map(float, self.loads))
         except (TypeError, ValueError) as error:
             raise InputError(f"loads: expected numbers, got {self.loads!r}") from error
+        if not isinstance(self.minimum_key, str | None):
+            raise InputError(f"minimum_key: expected one key, got {self.minimum_key!r}")
+        if self.minimum_key in self.variations:
+            raise InputError(f"{self.minimum_key} cannot be both varied and minimized")
         check_worker_options(self.job_count, self.hosts_path, self.executor)
 
 
@@ -54,6 +59,36 @@ class Margin:
 
 
 @dataclass(frozen=True)
+class TestedValue:
+    value: int
+    on_time_count: int  # of seeds
+    max_missed_bytes: int | None  # over the seeds
+    refusal: str  # why `run` refuses this value, if it does
+
+
+@dataclass(frozen=True)
+class Minimum:
+    """Every seed is on time with `key` at `value`, and some seed is not at `failing_value`.
+
+    Values are in bytes, seconds or bit/s. Both are None if a replay raised an error.
+    """
+
+    variant: Variant
+    load: float
+    key: str
+    value: int | None  # None if the largest value fails
+    failing_value: int | None  # None if the smallest value is on time
+    seed_count: int
+    tested_values: list[TestedValue]  # ascending
+    unseen_seed_count: int = 0  # that were replayed only at `value`
+    unseen_miss_count: int = 0
+    max_miss_probability: float | None = None  # per replay at `value`, with 95% confidence
+    assignments: list[str] = field(default_factory=list)  # for `--set`, unless `key` is a rate
+    scenario_name: str = ""  # for a rate: the directory, within the output, that `run` loads
+    peak_storage_bytes: dict[str, int] = field(default_factory=dict)  # by node, at `value`
+
+
+@dataclass(frozen=True)
 class SweepResult:
     frame: pl.DataFrame  # one row per finished replay
     margins: list[Margin]
@@ -61,3 +96,5 @@ class SweepResult:
     failure_count: int  # of the trials that raised an error
     replay_count: int  # excludes trials that were read from the log
     uses_seed: bool = True  # False if the scenario has no random input
+    minimums: list[Minimum] = field(default_factory=list)  # by variant and load
+    node_names: Sequence[str] = ()

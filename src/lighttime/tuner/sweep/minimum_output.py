@@ -1,0 +1,92 @@
+"""The text and the chart of `sweep --find-minimum`."""
+
+import shlex
+from collections.abc import Iterator, Sequence
+from typing import Final
+
+from lighttime.analysis.report.figures import (
+    SIZE_AXIS,
+    build_layout,
+    escape_distinct_labels,
+    list_series_colors,
+)
+from lighttime.analysis.report.page import Chart
+from lighttime.plan.constants import HOUR, SECOND
+from lighttime.plan.units import describe_size, format_rate, format_size
+from lighttime.tuner.search.validation import CONFIDENCE
+from lighttime.tuner.sweep.quantities import format_seconds
+from lighttime.tuner.sweep.result import Minimum, describe_variant
+
+# By the last part of a key: the format of a value, its unit on an axis, and that axis.
+_UNITS: Final = {
+    "storage": (format_size, 1, SIZE_AXIS),
+    "lifetime": (format_seconds, HOUR // SECOND, {"ticksuffix": " h"}),
+    "rate": (format_rate, 1, SIZE_AXIS | {"ticksuffix": "bit/s"}),
+}
+
+
+def describe_case(minimum: Minimum) -> str:
+    """Return the varied settings and the load, or "" if the scenario is unchanged."""
+    parts = [describe_variant(minimum.variant)] * bool(minimum.variant)
+    return " and ".join(parts + [f"load {minimum.load:g}"] * (minimum.load != 1))
+
+
+def _describe_failure(minimum: Minimum, text: str) -> str:
+    item = next(item for item in minimum.tested_values if item.value == minimum.failing_value)
+    if item.refusal:
+        return f"{text} is refused ({item.refusal})"
+    count = minimum.seed_count - item.on_time_count
+    seeds = f" with {count} of {minimum.seed_count} seeds" * (minimum.seed_count > 1)
+    return (
+        f"{text} is not on time{seeds} (at most {describe_size(item.max_missed_bytes or 0)} missed)"
+    )
+
+
+def _describe_confidence(minimum: Minimum) -> str:
+    if minimum.max_miss_probability is None:
+        return "The scenario has no random input, so one replay decides."
+    count = minimum.unseen_seed_count
+    text = f"{count - minimum.unseen_miss_count} of {count} unseen seeds are on time at that value."
+    if minimum.unseen_miss_count < count:
+        text += f" With {CONFIDENCE:.0%} confidence, the chance of a miss is below"
+        text += f" {minimum.max_miss_probability:.1%} per replay."
+    return text + " More seeds give a safer value." * bool(minimum.unseen_miss_count)
+
+
+def describe_minimum(minimum: Minimum) -> Iterator[str]:
+    format_value = _UNITS[minimum.key.rpartition(".")[2]][0]
+    case = describe_case(minimum)
+    subject = f"Minimum {minimum.key}" + f" with {case}" * bool(case)
+    failure = ""
+    if minimum.failing_value is not None:
+        failure = _describe_failure(minimum, format_value(minimum.failing_value))
+    if minimum.value is None:
+        yield f"{subject}: " + (f"none; even {failure}." if failure else "a replay failed.")
+        return
+    seeds = f" with all {minimum.seed_count} seeds" * (minimum.seed_count > 1)
+    failure = failure or "no smaller value is tried, so the traffic may not depend on it"
+    yield f"{subject}: {format_value(minimum.value)} is on time{seeds}; {failure}."
+    yield f"  {_describe_confidence(minimum)}"
+    if minimum.scenario_name:
+        yield f"  It is those links' highest planned rate in the scenario {minimum.scenario_name}."
+    else:
+        assignments = [*map("=".join, minimum.variant), *minimum.assignments]
+        options = [word for item in assignments for word in ("--set", item)]
+        options += ["--load", f"{minimum.load:g}"] * (minimum.load != 1)
+        yield f"  Its options for lighttime run: {shlex.join(options)}"
+
+
+def plot_tested_values(minimums: Sequence[Minimum]) -> Chart:
+    key = minimums[0].key
+    _, unit, axis = _UNITS[key.rpartition(".")[2]]
+    labels = escape_distinct_labels([describe_case(item) or "all seeds" for item in minimums])
+    data = []
+    for label, minimum in zip(labels, minimums, strict=True):
+        x = [item.value / unit for item in minimum.tested_values]
+        y = [100 * item.on_time_count / minimum.seed_count for item in minimum.tested_values]
+        data.append({"mode": "lines+markers", "name": label, "x": x, "y": y, "cliponaxis": False})
+    yaxis = {"ticksuffix": "%", "range": [-5, 105]}
+    layout = build_layout(
+        320, axis | {"type": "log"}, yaxis, colorway=list_series_colors(len(data))
+    )
+    return Chart(f"Seeds on time, by {key}", data, layout, "The values that the search tried.")
