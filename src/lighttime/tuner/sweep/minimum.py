@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from itertools import chain, islice
+from itertools import chain, count, islice
 from typing import Final
 
 from lighttime.plan.settings import Settings
@@ -56,8 +56,8 @@ class MinimumSearch:
         return list_trials(self.settings, samples or self.samples, changes)
 
     def get_next_step(self, assumed: Mapping[int, bool]) -> int | None:
-        values, count = self.quantity.values, len(self.samples)
-        results = {step: item.on_time_count == count for step, item in self.tested.items()}
+        values, seed_count = self.quantity.values, len(self.samples)
+        results = {step: item.on_time_count == seed_count for step, item in self.tested.items()}
         estimate = self.quantity.estimate_value(self.unchanged_outcomes)
         first_step = min(bisect_left(values, estimate), len(values) - 1)
         step = choose_next_step(results | dict(assumed), first_step, len(values))
@@ -84,8 +84,8 @@ class MinimumSearch:
             )
 
     def get_best_step(self) -> int | None:
-        count = len(self.samples)
-        steps = (step for step, item in self.tested.items() if item.on_time_count == count)
+        seed_count = len(self.samples)
+        steps = (step for step, item in self.tested.items() if item.on_time_count == seed_count)
         return None if self.has_error else min(steps, default=None)
 
     def summarize_search(self, unseen_samples: list[Sample]) -> Minimum:
@@ -131,6 +131,7 @@ def find_minimums(
     runner: TrialRunner, searches: list[MinimumSearch], unseen_samples: list[Sample]
 ) -> list[Minimum]:
     """Each round decides one value per search, so that no result depends on the worker count."""
+    labels = (f"Finding the minimum, round {number}" for number in count(1))
     runner.expects_refusals = runner.kills_obsolete_trials = True
     while batch := [
         (item, step) for item in searches if (step := item.get_next_step({})) is not None
@@ -138,9 +139,7 @@ def find_minimums(
         trials = [trial for search, step in batch for trial in search.list_step_trials(step)]
         later_trials = chain(*(search.list_later_trials(step) for search, step in batch))
         idle_count = max(0, runner.worker_count - len(trials))
-        runner.run_trials(
-            "Finding the minimum", trials, next_trials=[*islice(later_trials, idle_count)]
-        )
+        runner.run_trials(next(labels), trials, next_trials=[*islice(later_trials, idle_count)])
         for search, step in batch:
             search.record_step(step)
     trials = [
