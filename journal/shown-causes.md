@@ -81,7 +81,7 @@ compiled, on a loaded machine. With `--budget 0`, the findings of a 200-node run
 ## Costs and limits
 
 - Without replays there are only facts, even where the old guess was right: large runs, `--budget 0` and clients' bundles.
-  The replays are sequential, so a run that takes 10 s gets about six.
+  The replays were sequential, so a run that took 10 s got about six; [they now use idle cores](replay-service.md).
 - A replay shows that a change helps, but not how. The one file of the 24-node plan is lost to the reserved schedule, which no
   setting disables. It is attributed to two stores off its path, whose budgets change that schedule.
 - The bound cannot be interrupted. It took 3.2 s on a ten-node week and 0.8 s on 200 nodes, starts only if another replay fits, and is

@@ -55,7 +55,7 @@ def test_report_draws_its_charts_and_zooms_them_together(browser, failing_run, t
     with open_report(browser, build_run_page(failing_run), tmp_path) as tab:
         assert "NOT delivered: 250 kB of 500 kB" in tab.inner_text(".verdict")
         assert tab.inner_text(".callout[open] b") == "Lost contact on relay->earth"
-        assert tab.locator(".chart:has(.trace path)").count() == 6
+        assert tab.locator(".chart:has(.trace path)").count() == 7
         full_range = tab.evaluate(GET_TIME_RANGES)[0]
         plot_area = tab.locator("figure:has-text('Contacts: planned') .nsewdrag")
         plot_area.scroll_into_view_if_needed()

@@ -1,5 +1,6 @@
 """The text and the chart of `sweep --find-minimum`."""
 
+import math
 import shlex
 from collections.abc import Iterator, Sequence
 from typing import Final
@@ -17,6 +18,7 @@ from lighttime.tuner.search.validation import CONFIDENCE
 from lighttime.tuner.sweep.quantities import format_seconds
 from lighttime.tuner.sweep.result import Minimum, describe_variant
 
+_MAX_PLOTTED_FACTOR: Final = 16  # of the minimum; the search can try the end of its range
 # By the last part of a key: the format of a value, its unit on an axis, and that axis.
 _UNITS: Final = {
     "storage": (format_size, 1, SIZE_AXIS),
@@ -82,8 +84,10 @@ def plot_tested_values(minimums: Sequence[Minimum]) -> Chart:
     labels = escape_distinct_labels([describe_case(item) or "all seeds" for item in minimums])
     data = []
     for label, minimum in zip(labels, minimums, strict=True):
-        x = [item.value / unit for item in minimum.tested_values]
-        y = [100 * item.on_time_count / minimum.seed_count for item in minimum.tested_values]
+        limit = _MAX_PLOTTED_FACTOR * minimum.value if minimum.value else math.inf
+        items = [item for item in minimum.tested_values if item.value <= limit]
+        x = [item.value / unit for item in items]
+        y = [100 * item.on_time_count / minimum.seed_count for item in items]
         data.append({"mode": "lines+markers", "name": label, "x": x, "y": y, "cliponaxis": False})
     yaxis = {"ticksuffix": "%", "range": [-5, 105]}
     layout = build_layout(
