@@ -41,7 +41,8 @@ Wall time of `report`, compiled, alternating, with a load average near 50 on 32 
 | A Halcyon week without misses, which needs no replay | 4.9, 6.0, 4.4 s | 4.6, 4.4, 4.0 s | The same code |
 
 About 1.2 s of the gain is the workers' imports, which now overlap those of the command. A Halcyon week at 1.6 times the load takes its whole
-budget either way, but 66 replays finished in the minute for causes on 16 cores. Its log took 27 MB, about 60 kB per core and second.
+budget either way. On 16 cores, the sequential search left 45% of its loss without a cause and named one location; this one left at most 2% and named eight, from 66
+replays (one run each). Its log took 27 MB.
 
 **The source did not shrink.** It grew by about 900 lines, where a reduction of 1,200 had been estimated. That estimate counted heuristic diagnosis, which
 [was already gone](shown-causes.md). What remained of the second path was a meter and a loop; predictions and fault tolerance are new.
@@ -63,4 +64,4 @@ holds the interpreter lock for long. Only trials on hosts and executors are dupl
 - **Equal arguments for a duplicate.** Dask identifies a call by its arguments, and would have attached the copy to the stalled one. Each call has an index.
 - **Halving the concurrency after a trial's second lost worker,** on the guess that memory was short. Ten random signals then made a sweep take 180 s instead of 60 s. It now takes four.
 - **Counting a dying fork server against the trial.** It used up the eight attempts within a millisecond.
-- **Stopping at the first replay that did not fit the budget.** The overloaded week then had no cause for 45% of its loss, although other replays had finished.
+- **Stopping at the first replay that did not fit the budget.** That discarded the speculative replays that had finished.

@@ -225,7 +225,7 @@ def test_overflow_far_below_the_budget_names_the_reserve(tmp_path):
         contacts, [flow], storage={"relay": 10_000_000}, payload_mode="virtual"
     )
     run = create_run(tmp_path, run_config)
-    assert_leading_cause(run, "Relay overflow at relay", "MB of the budget is reserved")
+    assert_leading_cause(run, "Full relay store at relay", "MB of the budget is reserved")
 
 
 def test_lost_contact_to_a_relay_that_was_full_earlier_is_the_cause(tmp_path):

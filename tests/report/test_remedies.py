@@ -79,7 +79,7 @@ def test_overflow_is_not_blamed_on_an_outage_toward_the_source(run_network):
     faults = [make_fault("relay", "a", 10, 50)]
     run = run_network(contacts, flows, storage={"relay": 500_000}, faults=faults)
     advice = get_leading_advice(run)
-    assert advice.title == "Relay overflow at relay"
+    assert advice.title == "Full relay store at relay"
     assert "relay->a was down" not in str(advice)
     assert "nodes.a.storage" not in str(list_run_changes(run))
 
