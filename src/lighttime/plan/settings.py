@@ -42,6 +42,7 @@ class LtpSettings(Section, frozen=True):
     segment_size: Annotated[int, Meta(ge=128, le=65000, extra={"unit": "size"})] = 1400
     block_size: Size | None = None
     aggregation_time: Duration = 30 * SECOND
+    max_aggregation_periods: PositiveCount = 8  # `balanced` only: the limit for sparse bulk bundles
     checkpoint_interval: Count = 0  # segments between discretionary checkpoints; 0 disables them
     max_retries: Count = 10
     max_sessions: PositiveCount | None = None

@@ -26,7 +26,7 @@ _CHECKSUM: Final = struct.Struct("<Q")
 _COMPRESSION_LEVEL: Final = 1
 _SYNC_PERIOD_SECONDS: Final = 8.0
 # Raise it when a build computes other frames than an earlier build with the same version number.
-_FRAME_REVISION: Final = 3
+_FRAME_REVISION: Final = 4
 
 _logger: Final = logging.getLogger(__name__)
 

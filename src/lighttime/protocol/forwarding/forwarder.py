@@ -79,6 +79,7 @@ class Forwarder:
         self._delivery = delivery
         self._states = routing.neighbors
         self._period: int = routing.settings.ltp.aggregation_time
+        self._max_period: int = self._period * routing.settings.ltp.max_aggregation_periods
         self._min_slack = MIN_SLACK_PERIODS * self._period
         self._pending: dict[int, RangeList] = {}  # by QUEUED_* reason
         self._lapses: dict[int, Lapse] = {}  # by time
@@ -270,7 +271,10 @@ class Forwarder:
         # Flushing at multiples of the period makes coupled nodes work in the same rounds.
         time = round_up(now, self._period)
         is_urgent = time > deadline or slack < self._min_slack
-        return now if is_urgent or queue.priority == EXPEDITED else time
+        if is_urgent or queue.priority == EXPEDITED:
+            return now
+        max_period = min(self._max_period, slack // MIN_SLACK_PERIODS)
+        return queue.extend_wait(time, self._period, max_period)
 
     def _record_arrival(
         self, bundle_range: BundleRange, assignment: Assignment, arrival: int, reason: int

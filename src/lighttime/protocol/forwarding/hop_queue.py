@@ -31,6 +31,10 @@ class ClassQueue(RangeQueue):
         if not self.size:
             self.detach_assignments()
 
+    def extend_wait(self, time: int, period: int, max_period: int) -> int:
+        """Return when the queue is flushed; `time` is the end of the current `period`."""
+        return time
+
     def detach_assignments(self) -> None:
         """Hide this queue from its next hops."""
         for assignment in self.assignments:

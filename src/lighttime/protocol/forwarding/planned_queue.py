@@ -5,9 +5,10 @@ from __future__ import annotations
 from typing import Final
 
 from lighttime.ledger.schema import QUEUED_ADDITIONAL_HOP, QUEUED_RETRY, STATE_NO_ROUTE
-from lighttime.plan.constants import EXPEDITED, HOUR, NEVER, SECOND
+from lighttime.plan.constants import BULK, EXPEDITED, HOUR, NEVER, SECOND
 from lighttime.plan.cursor import compute_airtime
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
+from lighttime.protocol.forwarding.delay_budget import DelayBudget
 from lighttime.protocol.forwarding.forwarder import record_queueing
 from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
 from lighttime.protocol.ltp.radio import Radio
@@ -23,6 +24,7 @@ _CONNECTION_MARGIN: Final = 30 * SECOND
 _MIN_REUSE_TIME: Final = 5 * SECOND
 # Growth and displacement do not replace a plan for this long per search beyond the first few.
 _SETTLING_TIME_PER_SEARCH: Final = 20 * SECOND
+_SETTLING_LATENCY_DIVISOR: Final = 4096  # or for 1/n of the time until the earliest arrival
 _FREE_SEARCH_COUNT: Final = 4
 # Nor does displacement for half of the route's wait for its first hop, up to 1/n of its slack.
 _DISPLACEMENT_SLACK_DIVISOR: Final = 16
@@ -92,6 +94,7 @@ class PlannedQueue(ClassQueue):
         self.full_hops: list[int] = []
         self.searched_route: Route | None = None  # the cheapest one at the latest search
         self.route_expiry = 0  # until when plans may reuse it
+        self.delay_budget = DelayBudget()
         self._valid_until = NEVER
         self._review = _Review(key)
 
@@ -103,8 +106,15 @@ class PlannedQueue(ClassQueue):
         if not self.size:
             self.is_recorded = False
             self._review.cancel()
+            self.delay_budget.end_wait()
             if self.planned and self.planned[0].allocation.is_booked:
                 self.schedule.emptied.append(self._review.key)
+
+    def extend_wait(self, time: int, period: int, max_period: int) -> int:
+        if self.priority != BULK or not self.size:
+            return time
+        count = max(1, self.size // self.get_head().encoded_size)
+        return self.delay_budget.extend_wait(time, period, max_period, self.flush_deadline, count)
 
     def set_assignments(self, assignments: list[RouteAssignment]) -> None:
         self.planned = assignments
@@ -116,8 +126,9 @@ class PlannedQueue(ClassQueue):
         self.plan_time = NEVER if assignments else 0
         if not assignments:
             return
-        search_count = plan.finder.search_count
-        self.settling_end = now + (search_count - _FREE_SEARCH_COUNT) * _SETTLING_TIME_PER_SEARCH
+        latency = min(assignment.arrival for assignment in assignments) - now
+        search_time = max(_SETTLING_TIME_PER_SEARCH, latency // _SETTLING_LATENCY_DIVISOR)
+        self.settling_end = now + (plan.finder.search_count - _FREE_SEARCH_COUNT) * search_time
         hop_cost = plan.finder.get_hop_cost()
         self.spare_size = plan.spare_size
         self.min_slack = MIN_SLACK_HOPS * hop_cost
@@ -140,7 +151,10 @@ class PlannedQueue(ClassQueue):
             self.route_expiry = min(first.departure_limit, now + _MAX_ROUTE_AGE)
         queue_delay = route.hops[0].departure - route.hops[0].ready_time
         airtime = route.compute_airtime(min(self.size, first.size)) * len(route.hops)
-        self.flush_deadline = first.departure_limit - queue_delay - airtime - _CONNECTION_MARGIN
+        pass_limit = first.departure_limit
+        if route.quota is None:  # a change of the rate within a pass is no reason to flush
+            pass_limit = route.find_departure_limit(first.bundle_size, 0, True)
+        self.flush_deadline = pass_limit - queue_delay - airtime - _CONNECTION_MARGIN
         # The cost still falls at each hop while the arrival slips by less than a hop cost.
         self.extension_end = min(plan.valid_until, first.departure_limit)
         if len(assignments) == 1 and self.is_complete:
@@ -318,7 +332,9 @@ class RouteAssignment(Assignment):
         route = self.allocation.route
         slack = bundle_range.get_due_time() - max(route.arrival, now + route.latency)
         if self._connection_limit < 0:
-            self._connection_limit = route.find_departure_limit(self.allocation.bundle_size, 1)
+            self._connection_limit = route.find_departure_limit(
+                self.allocation.bundle_size, 1, True
+            )
         connection_slack = self._connection_limit - route.hops[0].latency - now
         return min(slack, connection_slack) if connection_slack > 0 else slack
 
@@ -328,6 +344,10 @@ class RouteAssignment(Assignment):
         if self.hop.peer != queue.peer:
             reason = QUEUED_ADDITIONAL_HOP if queue.priority == EXPEDITED else QUEUED_RETRY
             record_queueing(bundle_range, self.hop.peer, self.arrival, self.encode_reason(reason))
+        if queue.priority == BULK:
+            route = allocation.route
+            arrival = max(route.arrival, now + route.latency)
+            queue.delay_budget.settle_range(now, bundle_range, arrival, len(route.hops))
         bundle_range.move_to(None)
         self.size -= size
         if self.size <= 0 or (2 * self.size < bundle_range.encoded_size and queue.size > self.size):

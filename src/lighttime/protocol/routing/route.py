@@ -93,13 +93,14 @@ class Route:
         """Return the time that the slowest hop takes for `size` bytes."""
         return int(min(size * self.byte_time, float(NEVER)))
 
-    def find_departure_limit(self, size: int, first_hop: int = 0) -> int:
-        """Return from when a bundle of `size` bytes at `first_hop` misses a window."""
+    def find_departure_limit(self, size: int, first_hop: int = 0, by_pass: bool = False) -> int:
+        """Return from when a bundle of `size` bytes at `first_hop` misses a window, or a pass."""
         time: int = NEVER
         for index in range(len(self.hops) - 1, first_hop - 1, -1):
             hop = self.hops[index]
             airtime = hop.compute_airtime(size)
-            time = min(hop.end, min(time - hop.latency, hop.get_pass_end()) - airtime)
+            time = min(time - hop.latency, hop.get_pass_end()) - airtime
+            time = time if by_pass else min(hop.end, time)
         return time + MILLISECOND  # exceeds the rounding errors of airtimes
 
     def project_bundle(
