@@ -1,8 +1,9 @@
 """Read access to the input and the ledger of a run."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import cached_property
+from itertools import groupby, islice
 from pathlib import Path
 from typing import Final
 
@@ -35,6 +36,22 @@ def clip_to_period(table: ContactTable, start: int, end: int) -> ContactTable:
     )
 
 
+class _LazyRecords(Table):
+    """The records of `scan`, which are too many to read the columns that are not used."""
+
+    def __init__(self, scan: pl.LazyFrame, collect: Callable[[pl.LazyFrame], pl.DataFrame]) -> None:
+        self._scan, self._collect = scan, collect
+        self._row_count = collect(scan.select(pl.len())).item()
+        self.column_names = tuple(scan.collect_schema())
+
+    def __getattr__(self, name: str) -> IntArray:
+        if name not in self.column_names:
+            return super().__getattr__(name)
+        column: IntArray = self._collect(self._scan.select(name))[name].to_numpy()
+        self.__dict__[name] = column
+        return column
+
+
 class RecordedRun:
     """A run whose records reach the plan time `end_time`. A subclass supplies them."""
 
@@ -44,7 +61,6 @@ class RecordedRun:
         self.plan = self.run_config.plan
         self.end_time = end_time
         self._records: dict[tuple[int, int], Table] = {}
-        self._storage: dict[int, Table] = {}
 
     @cached_property
     def ledger(self) -> Ledger:
@@ -105,51 +121,66 @@ class RecordedRun:
         except (OSError, pl.exceptions.ComputeError, pl.exceptions.PanicException) as error:
             raise InputError(f"{self.directory}: cannot read the ledger: {error}") from error
 
+    def scan_parts(self, kind: int, nodes: Iterable[int]) -> Iterator[pl.LazyFrame]:
+        """Yield the records of `kind` at `nodes`: a batch of small ledgers, or a part of one."""
+        ledger = self.ledger
+        for is_large, group in groupby(nodes, ledger.is_large):
+            while batch := list(islice(group, 1 if is_large else _NODE_BATCH_SIZE)):
+                yield from (part.scan_records(kind, batch) for part in ledger.split_node(batch[0]))
+
     def query_records(
         self, kind: int, query: Callable[[pl.LazyFrame], pl.LazyFrame]
     ) -> pl.DataFrame:
-        """Apply `query` to the records of `kind` at each batch of nodes, and join the results."""
-        nodes = self.ledger.nodes
-        return pl.concat(
-            self.collect_frame(
-                query(self.ledger.scan_records(kind, nodes[start : start + _NODE_BATCH_SIZE]))
-            )
-            for start in range(0, max(1, len(nodes)), _NODE_BATCH_SIZE)
-        )
+        """Apply `query` to each part of the records of `kind`, and join the results."""
+        scans = self.scan_parts(kind, self.ledger.nodes or [-1])
+        return pl.concat(self.collect_frame(query(scan)) for scan in scans)
 
     def read_records(self, kind: int, node: int) -> Table:
         """Return the records of `kind` at `node` in execution order. The result is cached."""
         if (kind, node) not in self._records:
-            frame = self.collect_frame(self.ledger.scan_records(kind, [node]))
-            self._records[kind, node] = convert_frame(frame)
+            scan = self.ledger.scan_records(kind, [node])
+            self._records[kind, node] = (
+                _LazyRecords(scan, self.collect_frame)
+                if self.ledger.is_large(node)
+                else convert_frame(self.collect_frame(scan))
+            )
         return self._records[kind, node]
 
-    def read_storage(self, node: int) -> Table:
-        """Return the storage `usage` of `node` after each change, and the change's `time`."""
-        if node not in self._storage:
-            charge = pl.col("count") * (pl.col("length") + BUNDLE_STORAGE_OVERHEAD)
-            changes = {
-                schema.STORE: charge,
-                schema.RECOVER: charge,
-                schema.RELEASE: -charge,
-                schema.RESERVE: pl.col("size"),
-                schema.RESTART: pl.lit(0, pl.Int64),
-            }
+    def _read_storage(self, node: int) -> Iterator[tuple[IntArray, IntArray]]:
+        """Yield in parts the time of each change of the storage of `node`, and the use after it."""
+        charge = pl.col("count") * (pl.col("length") + BUNDLE_STORAGE_OVERHEAD)
+        changes = {
+            schema.STORE: charge,
+            schema.RECOVER: charge,
+            schema.RELEASE: -charge,
+            schema.RESERVE: pl.col("size"),
+            schema.RESTART: pl.lit(0, pl.Int64),
+        }
+        last_time = last_usage = 0
+        for part in self.ledger.split_node(node):
             frame = pl.concat(
-                self.ledger.scan_records(kind, [node]).select(
+                part.scan_records(kind, [node]).select(
                     "row", "time", change=change, is_restart=kind == schema.RESTART
                 )
                 for kind, change in changes.items()
-            ).sort("row")
-            usage = pl.col("change").cum_sum().over(pl.col("is_restart").cum_sum())
-            frame = frame.select(pl.col("time").cum_max(), usage=usage)
-            self._storage[node] = convert_frame(self.collect_frame(frame))
-        return self._storage[node]
+            )
+            table = convert_frame(self.collect_frame(frame))
+            table = table[table.row.argsort(kind="stable")]  # merges the sorted runs
+            if len(table):
+                sums = last_usage + table.change.cumsum()
+                restarts = np.maximum.accumulate(np.arange(1, len(table) + 1) * table.is_restart)
+                usage = sums - np.append(0, sums).take(restarts)
+                times = np.maximum.accumulate(table.time.clip(last_time))
+                last_time, last_usage = times[-1], usage[-1]
+                yield times, usage
 
     def find_peak_storage(self, node: int, edges: IntArray) -> IntArray:
         """Return the peak storage use of `node` between each two consecutive times in `edges`."""
-        storage = self.read_storage(node)
-        usage = np.append(0, storage.usage)
-        rows = storage.time.searchsorted(edges)
-        peaks: IntArray = np.maximum(np.maximum.reduceat(usage, rows)[:-1], usage[rows[1:]])
-        return peaks
+        edge_usages, peaks = np.zeros((2, len(edges) + 1), np.int64)
+        for times, usage in self._read_storage(node):
+            rows = times.searchsorted(edges)
+            edge_usages[1:][rows > 0] = usage[rows[rows > 0] - 1]
+            np.maximum.at(
+                peaks, np.arange(len(peaks)).repeat(np.diff([0, *rows, len(times)])), usage
+            )
+        return np.maximum(edge_usages, peaks)[1:-1]

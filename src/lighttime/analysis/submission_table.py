@@ -9,6 +9,7 @@ from typing import Final
 import numpy as np
 import polars as pl
 
+from lighttime.analysis.audit.ranges import Overlay
 from lighttime.analysis.audit.streams import format_stream
 from lighttime.analysis.explain.paths import (
     RECEIPT_COLUMNS,
@@ -17,7 +18,8 @@ from lighttime.analysis.explain.paths import (
     mark_hops,
 )
 from lighttime.analysis.explain.trace import get_bundle_source
-from lighttime.analysis.explain.undelivered import classify_submissions
+from lighttime.analysis.explain.undelivered import TIMED_KINDS, classify_window
+from lighttime.analysis.explain.windows import Window, list_windows
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.analysis.recorded_run import convert_frame
@@ -34,16 +36,14 @@ _BATCH_SIZE: Final = 250_000  # submissions whose copies are expanded together
 _SUFFIXES: Final = (".csv", ".parquet")
 
 
-def _expand_copies(stores: Table, streams: IntArray, sequences: IntArray) -> Table:
-    """Return a row per receipt of the sorted submissions; `index` is the submission's."""
-    distinct, first_rows, counts = np.unique(streams, return_index=True, return_counts=True)
-    stores = stores[np.isin(stores.stream, distinct)]
-    ranks = distinct.searchsorted(stores.stream)
-    first_sequences = sequences[first_rows][ranks]
-    start = np.maximum(stores.first - first_sequences, 0)
-    end = np.minimum(stores.first + stores.count - first_sequences, counts[ranks])
-    rows, indexes = expand_ranges(first_rows[ranks] + start, (end - start).clip(0))
-    return stores[rows].select_columns(*RECEIPT_COLUMNS, index=indexes)
+def _expand_copies(stores: Table, parts: Table, overlay: Overlay) -> Table:
+    """Return a row per receipt and row of `parts`, which is its `index`."""
+    indexes = np.full(overlay.interval_count, -1)
+    indexes[parts.interval_index] = np.arange(len(parts))
+    copies = overlay.split_records(stores)
+    copy_indexes = indexes.take(copies.interval_index)
+    is_needed = copy_indexes >= 0
+    return copies[is_needed].select_columns(*RECEIPT_COLUMNS, index=copy_indexes[is_needed])
 
 
 def _trace_paths(run: FinishedRun, copies: Table, submissions: Table) -> tuple[pl.Series, IntArray]:
@@ -102,7 +102,11 @@ def _tabulate_batch(
     created[is_flow], sizes[is_flow], _, deadlines[is_flow] = index.find_submissions(
         streams[is_flow], sequences[is_flow]
     )
-    paths, hop_counts = _trace_paths(run, _expand_copies(stores, streams, sequences), submissions)
+    # The submissions of one part have the same receipts, and so the same path.
+    overlay = Overlay([ranges, stores], ("stream",))
+    parts = overlay.split_records(ranges)
+    paths, hop_counts = _trace_paths(run, _expand_copies(stores, parts, overlay), parts)
+    part_rows = np.arange(len(parts)).repeat(parts.count)
     distinct, ranks = np.unique(streams, return_inverse=True)
     gap = gaps[search_rows([gaps.stream, gaps.first], [streams, sequences])]
     has_gap = gap.is_found & (sequences < gap.first + gap.count)
@@ -136,34 +140,45 @@ def _tabulate_batch(
     ).with_columns(
         latency_s=(pl.col("delivered") - pl.col("created")) / SECOND,
         late=(pl.col("delivered") > pl.col("deadline")).fill_null(False),
-        hops=hop_counts,
-        path=paths,
+        hops=hop_counts[part_rows],
+        path=paths.gather(part_rows),
     )
 
 
-def tabulate_submissions(run: FinishedRun, streams: list[int] | None) -> Iterator[pl.DataFrame]:
-    """Yield the rows of `streams` (None: all) in batches, with times in plan nanoseconds."""
-    ranges = classify_submissions(run, list(run.flow_summaries) if streams is None else streams)
-    is_selected = pl.lit(True) if streams is None else pl.col("stream").is_in(streams)
+def _tabulate_window(
+    run: FinishedRun, window: Window, index: SubmissionIndex
+) -> Iterator[pl.DataFrame]:
+    ranges = classify_window(run, window)
+    is_selected = window.select_ranges(*map(pl.col, ("stream", "first", "count")))
+    is_selected &= window.select_times()
     columns = ("stream", "first", "count", *RECEIPT_COLUMNS)
 
-    def query_receipts(kind: int) -> pl.DataFrame:
+    def query_records(kind: int, condition: pl.Expr, *names: str) -> pl.DataFrame:
         kinds = pl.lit(kind, pl.Int64).alias("kind")
         return run.query_records(
-            kind, lambda scan: scan.filter(is_selected).with_columns(kinds).select(columns)
+            kind, lambda scan: scan.filter(condition).with_columns(kinds).select(names)
         )
 
-    stores = pl.concat(map(query_receipts, RECEIPT_KINDS))
-    store_table = convert_frame(stores.sort("stream"))
+    stores = pl.concat(query_records(kind, is_selected, *columns) for kind in RECEIPT_KINDS)
+    store_table = convert_frame(stores.sort("stream", maintain_order=True))
     has_gap = is_selected & (pl.col("missing_size") > 0)
-    gaps = convert_frame(run.query_records(schema.DELIVER, lambda scan: scan.filter(has_gap)))
-    index = SubmissionIndex(run.plan.flows)
+    gaps = convert_frame(query_records(schema.DELIVER, has_gap, *columns[:3], "missing_size"))
     bounds = np.flatnonzero(np.diff(ranges.count.cumsum() // _BATCH_SIZE)) + 1
     for start, end in itertools.pairwise([0, *bounds, len(ranges)]):
         batch = ranges[np.arange(start, end)]
         stream_bounds = [batch.stream.min(initial=NEVER), batch.stream.max(initial=-1) + 1]
-        store_rows = np.arange(*store_table.stream.searchsorted(stream_bounds))
-        yield _tabulate_batch(run, batch, store_table[store_rows], gaps, index)
+        receipts = store_table[np.arange(*store_table.stream.searchsorted(stream_bounds))]
+        is_needed = receipts.first < (batch.first + batch.count).max(initial=0)
+        is_needed &= receipts.first + receipts.count > batch.first.min(initial=NEVER)
+        yield _tabulate_batch(run, batch, receipts[is_needed], gaps, index)
+
+
+def tabulate_submissions(run: FinishedRun, streams: list[int] | None) -> Iterator[pl.DataFrame]:
+    """Yield the rows of `streams` (None: all) in batches, with times in plan nanoseconds."""
+    selected = run.flow_summaries if streams is None else streams
+    index = SubmissionIndex(run.plan.flows)
+    for window in list(list_windows(run, selected, TIMED_KINDS + RECEIPT_KINDS)) or [Window([])]:
+        yield from _tabulate_window(run, window, index)
 
 
 def read_submissions(run: FinishedRun) -> pl.DataFrame:

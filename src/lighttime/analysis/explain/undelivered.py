@@ -1,7 +1,8 @@
 """Lists the submissions that were undelivered or late, as the audit classifies them."""
 
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Final
 
 import numpy as np
@@ -14,19 +15,19 @@ from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.streams import FlowTable, format_stream
 from lighttime.analysis.audit.submissions import check_submissions
 from lighttime.analysis.explain.failure import MissedBundle
+from lighttime.analysis.explain.windows import Window, list_windows
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Cause, Outcome, count_late
 from lighttime.analysis.summary import CAUSE_DESCRIPTIONS
-from lighttime.analysis.tables import Table, expand_ranges, sort_table
+from lighttime.analysis.tables import Table, concatenate_tables, expand_ranges, sort_table
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.ledger import schema
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
 from lighttime.plan.units import describe_size
 
-_OUTCOME_KINDS: Final = (
-    schema.ACCEPT, schema.REFUSE, schema.EXPIRE, schema.DELIVER, schema.REPORT, schema.HELD,
-)  # fmt: skip
+TIMED_KINDS: Final = (schema.ACCEPT, schema.DELIVER)  # a `Window` must have their times
+_OTHER_KINDS: Final = (schema.REFUSE, schema.EXPIRE, schema.REPORT, schema.HELD)
 _INCARNATION_KINDS: Final = (schema.RESTART, schema.END)
 GROUP_COLUMNS: Final = ("stream", "outcome", "cause", "node", "peer")
 _COLUMNS: Final = (
@@ -45,53 +46,81 @@ _BUNDLE_COLUMNS: Final = (
 _THREAD_COUNT: Final = 4
 
 
-def classify_submissions(run: FinishedRun, streams: list[int]) -> Table:
-    """Return the ranges of submissions of `streams`, sorted by `stream` and `first`.
+def _read_section(run: FinishedRun, window: Window, node: int) -> Section:
+    """Return the records at `node` that determine the outcomes of `window`."""
+    kind, stream = pl.col("kind"), pl.col("f0")
+    is_selected = window.select_ranges(stream, pl.col("f1"), pl.col("f2"))
+    is_report = stream >= schema.REPORT_STREAM << schema.STREAM_KIND_SHIFT
+    # Equality tests let the reader skip row groups by their statistics.
+    is_needed = pl.any_horizontal(kind == value for value in TIMED_KINDS) & window.select_times()
+    is_needed |= pl.any_horizontal(kind == value for value in _OTHER_KINDS + _INCARNATION_KINDS)
+    is_needed &= kind.is_in(_INCARNATION_KINDS) | is_selected | is_report
+    if client_streams := [item for item in window.streams if item >= len(run.plan.flows)]:
+        is_needed |= (kind == schema.RELEASE) & stream.is_in(client_streams)
+    records = run.ledger.scan_node(node)
+    frame = run.collect_frame(records.filter(is_needed))
+    if schema.EXPIRE in frame["kind"]:  # only one before its incarnation's last commit counts
+        ends = np.append(frame.filter(kind == schema.RESTART)["row"], NEVER)
+        commits = np.append(-1, run.read_records(schema.COMMIT, node).row)
+        rows = commits[commits.searchsorted(ends) - 1]
+        is_last = pl.col("row").is_between(rows[0], rows[-1]) & pl.col("row").is_in(rows.tolist())
+        frame = frame.vstack(run.collect_frame(records.filter(kind == schema.COMMIT, is_last)))
+    return Section(node, frame.sort("row").drop("row").to_numpy(order="c"))
+
+
+def classify_window(run: FinishedRun, window: Window) -> Table:
+    """Return the ranges of submissions of `window`, sorted by `stream` and `first`.
 
     `node` is the custodian, and `time` is that of the delivery, or -1.
     """
-    if not streams:
-        return Table(**dict.fromkeys(_COLUMNS, np.empty(0, np.int64)))
-    kind, stream = pl.col("kind"), pl.col("f0")
-    is_report = stream >= schema.REPORT_STREAM << schema.STREAM_KIND_SHIFT
-    # Equality tests let the reader skip row groups by their statistics.
-    is_needed = pl.any_horizontal(kind == value for value in _OUTCOME_KINDS + _INCARNATION_KINDS)
-    is_needed &= kind.is_in(_INCARNATION_KINDS) | stream.is_in(streams) | is_report
-    client_streams = [item for item in streams if item >= len(run.plan.flows)]
-    if client_streams:
-        is_needed |= (kind == schema.RELEASE) & stream.is_in(client_streams)
-
-    def read_section(node: int) -> Section:
-        records = run.ledger.scan_node(node)
-        frame = run.collect_frame(records.filter(is_needed))
-        if schema.EXPIRE in frame["kind"]:  # only a committed expiry counts
-            commits = run.collect_frame(records.filter(kind == schema.COMMIT))
-            frame = frame.vstack(commits)
-        return Section(node, frame.sort("row").drop("row").to_numpy(order="c"))
-
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        sections = list(executor.map(read_section, run.ledger.nodes))
+        sections = list(executor.map(partial(_read_section, run, window), run.ledger.nodes))
     shard = Shard(run.run_config, FlowTable(run.plan), sections, Findings(run.plan), {})
     audit = OutcomeAudit(shard.flows, check_submissions(shard), shard.findings)
     ranges = audit.classify_submissions()
-    ranges.set_columns(time=np.where(ranges.outcome == Outcome.DELIVERED.value, ranges.time, -1))
-    return sort_table(ranges, "stream", "first").select_columns(*_COLUMNS)
+    first = ranges.first.clip(window.start)
+    ranges.set_columns(
+        time=np.where(ranges.outcome == Outcome.DELIVERED.value, ranges.time, -1),
+        created=ranges.created + (first - ranges.first) * ranges.interval,
+        count=(ranges.first + ranges.count).clip(max=window.end) - first,
+        first=first,
+    )
+    return sort_table(ranges[ranges.count > 0], "stream", "first").select_columns(*_COLUMNS)
 
 
-@lru_cache(maxsize=1)
-def find_missed(run: FinishedRun) -> Table:
-    """Return the rows of `classify_submissions` that were not delivered, or were delivered late."""
-    flows = [
-        flow
-        for flow in run.summary.flows
-        if flow.late or flow.bundles.delivered < flow.bundles.offered
-    ]
-    ranges = classify_submissions(run, [stream for flow in flows for stream in flow.streams])
+def _join_ranges(tables: Iterable[Table]) -> Table:
+    empty = Table(**dict.fromkeys(_COLUMNS, np.empty(0, np.int64)))
+    return concatenate_tables([empty, *tables], _COLUMNS)
+
+
+def classify_submissions(run: FinishedRun, streams: list[int]) -> Table:
+    """Return the result of `classify_window` for all submissions of `streams`."""
+    windows = list_windows(run, streams, TIMED_KINDS)
+    return _join_ranges(classify_window(run, window) for window in windows)
+
+
+def _select_missed(run: FinishedRun, window: Window) -> Table:
+    ranges = classify_window(run, window)
     planned = FlowTable(run.plan).find_submissions(ranges.stream, ranges.first)
     late_counts = count_late(ranges, np.where(planned.is_found, planned.deadline, NEVER))
     is_delivered = ranges.outcome == Outcome.DELIVERED.value
     ranges.set_columns(count=np.where(is_delivered, late_counts, ranges.count))
     return ranges[ranges.count > 0].select_columns(*_COLUMNS)
+
+
+@lru_cache(maxsize=1)
+def find_missed(run: FinishedRun) -> Table:
+    """Return the rows of `classify_submissions` that were not delivered, or were delivered late."""
+    streams = [
+        stream
+        for stream, flow in run.flow_summaries.items()
+        if flow.late or flow.bundles.delivered < flow.bundles.offered
+    ]
+    return _join_ranges(
+        _select_missed(run, window)
+        for window in list_windows(run, streams, TIMED_KINDS)
+        if not window.is_delivered or run.flow_summaries[window.streams[0]].late
+    )
 
 
 def find_undelivered(run: FinishedRun) -> Table:

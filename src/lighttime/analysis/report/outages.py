@@ -1,5 +1,7 @@
 """The table of a run's link outages and node downtimes."""
 
+from itertools import chain
+
 import numpy as np
 import polars as pl
 
@@ -29,17 +31,20 @@ def _sum_sent_sizes(run: FinishedRun) -> FloatArray:
     """Return the bytes that were radiated into each outage."""
     outages = run.outages
     sizes = np.zeros(len(outages.start))
+    senders = run.plan.link_source[outages.link]
     has_outage = pl.col("link").is_in(np.unique(outages.link).tolist())
-    frame = run.query_records(
-        schema.TRANSMIT, lambda scan: scan.filter(has_outage).select("link", "start", "end", "size")
+    frames = (
+        run.collect_frame(scan.filter(has_outage).select("link", "start", "end", "size"))
+        for scan in run.scan_parts(schema.TRANSMIT, np.unique(senders).tolist())
     )
-    for (link,), bursts in frame.partition_by("link", as_dict=True).items():
+    parts = (frame.partition_by("link", as_dict=True).items() for frame in frames)
+    for (link,), bursts in chain.from_iterable(parts):
         bursts = bursts.sort("start")
         bounds = bursts.select("start", "end").to_numpy().ravel()
         totals = np.append(0, bursts["size"].cum_sum()).repeat(2)[1:-1]
         rows = slice(*outages.offsets[link : link + 2])
         before, after = np.interp([outages.start[rows], outages.end[rows]], bounds, totals)
-        sizes[rows] = after - before
+        sizes[rows] += after - before
     return sizes
 
 

@@ -3,8 +3,10 @@
 from typing import Final
 
 import numpy as np
+import polars as pl
 
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.recorded_run import convert_frame
 from lighttime.analysis.report.figures import (
     BLUE,
     GRAY,
@@ -83,16 +85,25 @@ def _build_rectangles(
     return {"name": name, "x": x, "y": y, "visible": len(x) > len(windows_by_row), **style}
 
 
+def _measure_links(run: FinishedRun, edges: dict[int, IntArray]) -> dict[int, FloatArray]:
+    """Return the utilization by use and interval, for each link of `edges` that has a burst."""
+    fractions: dict[int, FloatArray] = {}
+    senders = np.unique(run.plan.link_source[list(edges)]).tolist()
+    for scan in run.scan_parts(schema.TRANSMIT, senders):
+        scan = scan.filter(pl.col("link").is_in(list(edges))).select("link", "start", "end", "use")
+        for (link,), frame in run.collect_frame(scan).partition_by("link", as_dict=True).items():
+            bursts = convert_frame(frame)
+            uses = (bursts[np.isin(bursts.use, values)] for *_, values in _USES)
+            part = np.array([measure_utilization(use, edges[link]) for use in uses])
+            fractions[link] = fractions.get(link, 0) + part
+    return fractions
+
+
 def _build_usage_traces(
-    run: FinishedRun, link: int, row: int, edges: IntArray, scale: TimeScale
+    fractions: FloatArray, row: int, edges: IntArray, scale: TimeScale
 ) -> list[JsonObject]:
     """Return stacked step areas, whose full height is a transmitter that is always busy."""
-    bursts = run.read_records(schema.TRANSMIT, int(run.plan.link_source[link]))
-    bursts = bursts[bursts.link == link]
-    if not len(bursts):
-        return []
-    fractions = [measure_utilization(bursts[np.isin(bursts.use, use[2])], edges) for use in _USES]
-    percents = np.pad(100 * np.array(fractions), ((0, 0), (0, 1))).round(2)
+    percents = np.pad(100 * fractions, ((0, 0), (0, 1))).round(2)
     is_step = np.append(True, np.diff(percents).any(axis=0))
     percents = percents[:, is_step]
     x = scale.convert_times(edges[is_step])
@@ -160,11 +171,15 @@ def build_timeline(run: FinishedRun, links: list[int], scale: TimeScale) -> Char
     for name, color, _ in _USES:
         legend = {"name": name, "fill": "toself", "fillcolor": color}
         data.append({"x": [None], "y": [None], "mode": "none", **legend})
-    downtimes = []
+    edges = {
+        link: _choose_edges(windows[row], outages[row], bin_count)
+        for row, link in enumerate(links)
+        if len(windows[row])
+    }
+    downtimes, fractions = [], _measure_links(run, edges)
     for row, link in enumerate(links):
-        if len(windows[row]):
-            edges = _choose_edges(windows[row], outages[row], bin_count)
-            data += _build_usage_traces(run, link, row, edges, scale)
+        if link in fractions:
+            data += _build_usage_traces(fractions[link], row, edges[link], scale)
         ends = (run.plan.link_source[link], run.plan.link_destination[link])
         crashes = [crash for crash in run.run_config.crashes if crash.node in ends]
         bounds = [(crash.time, crash.time + crash.downtime) for crash in crashes]
