@@ -30,6 +30,7 @@ from lighttime.plan.csv_text import FORMULA_START
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import write_output
 from lighttime.plan.model import IntArray
+from lighttime.plan.progress import track_stage
 from lighttime.plan.submissions import SubmissionIndex
 
 _BATCH_SIZE: Final = 250_000  # submissions whose copies are expanded together
@@ -177,8 +178,11 @@ def tabulate_submissions(run: FinishedRun, streams: list[int] | None) -> Iterato
     """Yield the rows of `streams` (None: all) in batches, with times in plan nanoseconds."""
     selected = run.flow_summaries if streams is None else streams
     index = SubmissionIndex(run.plan.flows)
-    for window in list(list_windows(run, selected, TIMED_KINDS + RECEIPT_KINDS)) or [Window([])]:
-        yield from _tabulate_window(run, window, index)
+    windows = list(list_windows(run, selected, TIMED_KINDS + RECEIPT_KINDS)) or [Window([])]
+    with track_stage("tracing the submissions", len(windows)) as stage:
+        for window in windows:
+            yield from _tabulate_window(run, window, index)
+            stage.advance()
 
 
 def read_submissions(run: FinishedRun) -> pl.DataFrame:

@@ -9,6 +9,7 @@ import typer
 
 from lighttime.cli.options import AssignmentsOption, LoadOption, ScenarioArgument, SettingsOption
 from lighttime.plan.errors import InputError, group_messages
+from lighttime.plan.progress import track_stage
 from lighttime.plan.units import describe_size, parse_duration
 
 if TYPE_CHECKING:
@@ -67,7 +68,8 @@ def check_command(
     from lighttime.scenario.traffic_limit import check_traffic_limit, may_exceed_traffic_limit
 
     traffic_end = None if duration is None else parse_duration(duration)
-    scenario, problems = inspect_scenario(scenario_path)
+    with track_stage("reading the scenario"):
+        scenario, problems = inspect_scenario(scenario_path)
     plan, settings = scenario.plan, scenario.settings
     try:
         settings = load_settings(settings_path, assignments or (), base=settings, plan=plan)
@@ -82,7 +84,8 @@ def check_command(
             run_plan = build_run_config(scenario, settings, duration=traffic_end, load=load).plan
         except InputError as error:
             problems += error.problems
-    with ThreadPoolExecutor(1) as executor:  # NumPy and the route searches release the GIL
+    # NumPy and the route searches release the GIL.
+    with track_stage("checking the routes and the capacity"), ThreadPoolExecutor(1) as executor:
         capacity = None if problems else executor.submit(assess_scenario, scenario, plan, settings)
         revisions, seed = scenario.revisions, scenario.seed
         delivered_size = (

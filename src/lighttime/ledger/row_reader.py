@@ -1,7 +1,7 @@
 """Reads an exported ledger in execution order, one batch at a time."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Final
 
@@ -42,13 +42,19 @@ def verify_file(path: Path) -> None:
         raise LedgerError(f"cannot read {path}: {error}") from error
 
 
-def read_rows(ledger_directory: Path, node: int) -> Iterator[IntArray]:
-    """Verify the file of `node`, and yield its records in the form of `columns.view_rows`."""
+def read_rows(
+    ledger_directory: Path, node: int, add_progress: Callable[[float], None] = lambda _: None
+) -> Iterator[IntArray]:
+    """Verify the file of `node`, and yield its records in the form of `columns.view_rows`.
+
+    After each batch, `add_progress` gets its share of the file's size in bytes.
+    """
     path = get_ledger_path(ledger_directory, node)
     verify_file(path)
     with open_file(path) as file:
         if not file.metadata.num_rows:
             return
+        row_size = path.stat().st_size / file.metadata.num_rows
         is_single_batch = _get_version(file) == _SINGLE_BATCH_VERSION
         row_count = file.metadata.num_rows if is_single_batch else BATCH_ROW_COUNT
         for index, batch in enumerate(file.iter_batches(row_count, use_threads=False)):
@@ -58,3 +64,4 @@ def read_rows(ledger_directory: Path, node: int) -> Iterator[IntArray]:
             if (columns[ROW_COLUMN].take(order) != np.arange(len(order)) + first_row).any():
                 raise LedgerError(f"{path}: a row from index {first_row} on is missing")
             yield np.stack(columns[TIME_COLUMN:], axis=1).take(order, axis=0)
+            add_progress(row_size * len(order))

@@ -113,8 +113,8 @@ class StoreExporter:
             ThreadPoolExecutor(MAX_WORKER_COUNT) as executor,
         ):
             unfinished = executor.map(StoreFollower.finish_tasks, self._followers)
-            pool.run_tasks(chain.from_iterable(map(self._list_tasks, groups)))
-            pool.run_tasks(chain.from_iterable(unfinished))
+            for task_lists in (map(self._list_tasks, groups), unfinished):
+                pool.run_tasks("exporting the ledgers", [*chain.from_iterable(task_lists)])
         shutil.rmtree(self._run_directory / tasks.STAGING_DIRECTORY_NAME, ignore_errors=True)
         sync_path(self._run_directory / "ledger")
 
@@ -145,7 +145,8 @@ def _join_evidence(
         row_counts = np.sum([file.get_row_counts(group) for file in stages[0].files], axis=0)
         task_indexes = (row_counts.cumsum() - row_counts) // TASK_ROW_COUNT
         bounds = [*np.unique(task_indexes, return_index=True)[1].tolist(), PARTITION_COUNT]
-        pool.run_tasks(tasks.AuditPartitions(*directories, group, *b) for b in pairwise(bounds))
+        pending = [tasks.AuditPartitions(*directories, group, *pair) for pair in pairwise(bounds)]
+        pool.run_tasks(f"auditing the {group}", pending)
         stages.append(tasks.open_stage(evidence_directory, group))
     result, tables = StageResult(), {}
     for files, shared_tables in stages:
@@ -174,7 +175,8 @@ def summarize_run(run_directory: Path) -> Summary:
         _create_pool(sum(sizes.values())) as pool,
     ):
         directories = os.fsencode(run_directory), os.fsencode(name)
-        pool.run_tasks(tasks.AuditNodes(*directories, nodes) for nodes in _group_nodes(sizes))
+        pending = [tasks.AuditNodes(*directories, nodes) for nodes in _group_nodes(sizes)]
+        pool.run_tasks("auditing the nodes", pending, sum(sizes.values()))
         local_stage = tasks.open_stage(Path(name), tasks.LOCAL_STAGE)
         return _join_evidence(pool, run_directory, Path(name), local_stage)
 

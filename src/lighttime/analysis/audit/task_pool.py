@@ -9,7 +9,7 @@ import os
 import subprocess
 import sys
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Final
 
@@ -17,6 +17,7 @@ import msgspec
 
 from lighttime.analysis.audit import tasks
 from lighttime.analysis.audit.tasks import Task, TaskFailure, TaskRunner
+from lighttime.plan.progress import Stage, track_stage
 from lighttime.store.errors import StoreError
 
 MAX_WORKER_COUNT: Final = 32
@@ -30,7 +31,8 @@ _WORKER_ENVIRONMENT: Final = {
 class Worker:
     """A process that starts with its first task. One thread at a time may run tasks."""
 
-    def __init__(self) -> None:
+    def __init__(self, add_progress: Callable[[float], None] = lambda _: None) -> None:
+        self._add_progress = add_progress
         self._process: subprocess.Popen[bytes] | None = None
 
     def run_task(self, task: Task) -> None:
@@ -45,14 +47,18 @@ class Worker:
         assert process.stdin is not None and process.stdout is not None
         process.stdin.write(msgspec.json.encode(task) + b"\n")
         process.stdin.flush()
-        reply = process.stdout.readline()
-        if not reply:
-            raise ChildProcessError(f"an audit worker exited with status {process.wait()}")
-        if failure := msgspec.json.decode(reply, type=TaskFailure | None):
-            message = os.fsdecode(failure.message)
-            if failure.is_store_error:
-                raise StoreError(message)
-            raise OSError(failure.error_number, message, failure.path and os.fsdecode(failure.path))
+        for line in process.stdout:
+            reply = msgspec.json.decode(line, type=TaskFailure | float | None)
+            if reply is None:
+                return
+            if isinstance(reply, float):
+                self._add_progress(reply)
+            elif reply.is_store_error:
+                raise StoreError(os.fsdecode(reply.message))
+            else:
+                path = reply.path and os.fsdecode(reply.path)
+                raise OSError(reply.error_number, os.fsdecode(reply.message), path)
+        raise ChildProcessError(f"an audit worker exited with status {process.wait()}")
 
     def kill(self) -> None:
         if self._process is not None:
@@ -70,11 +76,16 @@ class TaskPool:
     def __init__(self, worker_count: int, *, uses_processes: bool) -> None:
         core_count = len(os.sched_getaffinity(0))
         self._executor = ThreadPoolExecutor(min(worker_count, MAX_WORKER_COUNT, core_count))
-        self._run_task = self._run_in_worker if uses_processes else TaskRunner().run_task
+        runner = TaskRunner(self._add_progress)
+        self._run_task = self._run_in_worker if uses_processes else runner.run_task
+        self._stage = Stage("", 0)
         self._workers: dict[int, Worker] = {}  # by thread identifier
 
-    def run_tasks(self, pending: Iterable[Task]) -> None:
-        list(self._executor.map(self._run_task, pending))
+    def run_tasks(self, label: str, pending: Sequence[Task], ledger_size: int = 0) -> None:
+        """Show the progress in tasks or, with `ledger_size`, in bytes of exported ledgers."""
+        with track_stage(label, ledger_size or len(pending)) as self._stage:
+            for _ in self._executor.map(self._run_task, pending):
+                self._stage.advance(not ledger_size)
 
     def close(self) -> None:
         """Wait for the running tasks, and end the workers."""
@@ -84,5 +95,8 @@ class TaskPool:
         for worker in self._workers.values():
             worker.close()
 
+    def _add_progress(self, size: float) -> None:
+        self._stage.advance(size)
+
     def _run_in_worker(self, task: Task) -> None:
-        self._workers.setdefault(threading.get_ident(), Worker()).run_task(task)
+        self._workers.setdefault(threading.get_ident(), Worker(self._add_progress)).run_task(task)

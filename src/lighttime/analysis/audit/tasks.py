@@ -1,6 +1,7 @@
 """The units of parallel work on a run directory. Every task writes its result to a file.
 
-As a program, this module runs the task on each line of its input and answers with a line.
+As a program, this module runs the task on each line of its input. It answers with any number of
+lines of progress, and then with a line of its result.
 """
 
 import os
@@ -175,9 +176,13 @@ class _SuspendedTask:
 
 
 class TaskRunner:
-    """Runs tasks, and caches the files that they have in common."""
+    """Runs tasks, and caches the files that they have in common.
 
-    def __init__(self) -> None:
+    `add_progress` takes the bytes of exported ledgers that have been audited since its last call.
+    """
+
+    def __init__(self, add_progress: Callable[[float], None] = lambda _: None) -> None:
+        self._add_progress = add_progress
         self._load_input = cache(_load_input)
         self._input_lock = threading.Lock()
         self._open_stage = cache(open_stage)
@@ -222,7 +227,7 @@ class TaskRunner:
         def read_node(node: int) -> Iterable[IntArray]:
             if directory := task.store_directories.get(node):
                 return map(view_rows, read_chunks(_decode_path(directory)))
-            return read_rows(run_directory / "ledger", node)
+            return read_rows(run_directory / "ledger", node, self._add_progress)
 
         path = _decode_path(task.evidence_directory) / f"{task.nodes[0]:05d}.{LOCAL_STAGE}"
         staging_path = _choose_staging_path(run_directory) if task.store_directories else None
@@ -252,10 +257,15 @@ class TaskRunner:
             writer.finish(StageResult(findings.tally))
 
 
+def _write_reply(reply: TaskFailure | float | None) -> None:
+    sys.stdout.buffer.write(msgspec.json.encode(reply) + b"\n")
+    sys.stdout.buffer.flush()
+
+
 def main() -> None:
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # exit silently if the parent has been killed
     reduce_garbage_collection()
-    runner = TaskRunner()
+    runner = TaskRunner(_write_reply)
     for line in sys.stdin.buffer:
         failure = None
         try:
@@ -267,8 +277,7 @@ def main() -> None:
             failure = TaskFailure(
                 os.fsencode(error.strerror or str(error)), False, error.errno, path
             )
-        sys.stdout.buffer.write(msgspec.json.encode(failure) + b"\n")
-        sys.stdout.buffer.flush()
+        _write_reply(failure)
 
 
 if __name__ == "__main__":

@@ -24,6 +24,7 @@ from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.ledger import schema
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
+from lighttime.plan.progress import track_stage
 from lighttime.plan.units import describe_size
 
 TIMED_KINDS: Final = (schema.ACCEPT, schema.DELIVER)  # a `Window` must have their times
@@ -116,11 +117,17 @@ def find_missed(run: FinishedRun) -> Table:
         for stream, flow in run.flow_summaries.items()
         if flow.late or flow.bundles.delivered < flow.bundles.offered
     ]
-    return _join_ranges(
-        _select_missed(run, window)
+    windows = [
+        window
         for window in list_windows(run, streams, TIMED_KINDS)
         if not window.is_delivered or run.flow_summaries[window.streams[0]].late
-    )
+    ]
+    tables = []
+    with track_stage("listing the missed bundles", len(windows)) as stage:
+        for window in windows:
+            tables.append(_select_missed(run, window))
+            stage.advance()
+    return _join_ranges(tables)
 
 
 def find_undelivered(run: FinishedRun) -> Table:

@@ -56,7 +56,7 @@ def _measure_windows(run: FinishedRun, streams: list[int], kind: int) -> pl.Data
 def list_windows(
     run: FinishedRun, streams: Iterable[int], kinds: Iterable[int]
 ) -> Iterator[Window]:
-    """Yield windows that cover `streams` in order. Only the long flows of large ledgers are split."""
+    """Yield windows that cover `streams` in order. Only long flows of large ledgers are split."""
     streams, plan, size = sorted(streams), run.plan, WINDOW_SUBMISSION_COUNT
     counts = {}
     if streams and run.summary.has_passed and any(map(run.ledger.is_large, run.ledger.nodes)):

@@ -36,12 +36,14 @@ from lighttime.analysis.shortened_passes import tabulate_shortened_passes
 from lighttime.analysis.summary import Airtime, Summary, Violation, format_verdict
 from lighttime.ledger import schema
 from lighttime.plan.model import Flow
+from lighttime.plan.progress import track_stage
 from lighttime.plan.settings_file import format_settings
 from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.changes import RemedyReport
 from lighttime.solvers.bottleneck import assess_capacity
 
 REMEDY_TITLE: Final = "What to change"
+_LEDGER_PASS_COUNT: Final = 4
 _MAX_CAUSE_COUNT: Final = 8
 _MIN_EXPANDED_SHARE: Final = 0.2  # of the missed bytes; the first cause is always expanded
 _MAX_TIMELINE_LINK_COUNT: Final = 48
@@ -215,18 +217,23 @@ def build_run_page(
     diagnoses = [finding.diagnosis for finding in findings]
     full_nodes = {item.node for item in diagnoses if item.failure in STORAGE_FAILURES}
     offered_plan = replace(plan, flows=_list_offered_flows(run)) if summary.is_stopped else plan
-    capacity = assess_capacity(offered_plan, run.run_config.actual, run.run_config.settings)
-    activity = LinkActivity(run)
+    with track_stage("bounding the capacity"):
+        capacity = assess_capacity(offered_plan, run.run_config.actual, run.run_config.settings)
     scope = " until the stop, on the whole plan's contacts" * summary.is_stopped
     caption = f"Capacity bound of the flows{scope}: {capacity.describe_bound()}."
     scale = TimeScale(compute_axis_end(run))
+    caption = caption if plan.flows else ""
+    with track_stage("drawing the charts", _LEDGER_PASS_COUNT) as stage:
+        activity = LinkActivity(run)
+        stage.advance()
+        time_charts = [build_delivery_chart(run, scale, capacity.actual_bytes, caption)]
+        time_charts += list_storage_charts(run, full_nodes, scale)
+        stage.advance()
+        if links := _select_timeline_links(run, findings):
+            time_charts.append(build_timeline(run, links, scale))
+        stage.advance()
+        outage_table = tabulate_outages(run)
     network = build_network_view(run, activity, {item.node for item in diagnoses} - {-1}, scale)
-    time_charts = [
-        build_delivery_chart(run, scale, capacity.actual_bytes, caption if plan.flows else ""),
-        *list_storage_charts(run, full_nodes, scale),
-    ]
-    if links := _select_timeline_links(run, findings):
-        time_charts.append(build_timeline(run, links, scale))
 
     links = _select_airtime_links(summary)
     labels = [f"all {len(summary.links):,} links", *map(run.format_link, links)]
@@ -244,7 +251,7 @@ def build_run_page(
         summary_blocks.tabulate_flows(summary),
         summary_blocks.tabulate_links(summary, activity),
         summary_blocks.tabulate_nodes(summary),
-        tabulate_outages(run),
+        outage_table,
         updates,
         shortened,
     ]

@@ -2,6 +2,7 @@
 
 import time
 from collections import deque
+from contextlib import ExitStack
 from typing import Final, Self
 
 from rich.console import Console
@@ -10,6 +11,7 @@ from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.launch.status import RunStatus
 from lighttime.plan.constants import SECOND
+from lighttime.plan.progress import Stage, StagePrinter, show_stages
 from lighttime.plan.units import describe_duration
 
 _SPEED_WINDOW_S: Final = 15.0
@@ -34,15 +36,22 @@ class ProgressDisplay:
         self._samples: deque[tuple[float, float]] = deque()  # (wall time, plan time) in seconds
         self._line_time = time.monotonic() + _LINE_INTERVAL_S
         self._waiting_for: list[str] = []
+        self._contexts = ExitStack()
 
     def __enter__(self) -> Self:
         if self._is_interactive:
-            self._bar.start()
+            self._contexts.enter_context(self._bar)
+        handler = self._show_stage if self._is_interactive else StagePrinter()
+        self._contexts.enter_context(show_stages(handler))
         return self
 
     def __exit__(self, *exception: object) -> None:
-        if self._is_interactive:
-            self._bar.stop()
+        self._contexts.close()
+
+    def _show_stage(self, stage: Stage | None) -> None:
+        self._bar.update(
+            self._task, details=f"{stage.label}: {stage.describe_progress()}" if stage else ""
+        )
 
     def show_warning(self, warning: str) -> None:
         self._console.out(f"warning: {warning}")
