@@ -18,6 +18,7 @@ EXIT_BAD_INPUT: Final = 2
 EXIT_INTERRUPTED: Final = 130
 EXIT_BROKEN_PIPE: Final = 141  # as for SIGPIPE
 _INTERRUPT_RETRY_SECONDS: Final = 0.05
+_STAGED_COMMANDS: Final = ("check", "audit", "report", "explain", "compare")  # others have a bar
 
 # Subcommand NAME is the function `NAME_command` in the module `lighttime.cli.NAME`.
 COMMANDS: Final = {
@@ -78,6 +79,8 @@ def _repeat_ignored_interrupts() -> Iterator[None]:
 def run_subcommand(name: str, arguments: Sequence[str]) -> None:
     import typer
 
+    from lighttime.plan.progress import StagePrinter, show_stages
+
     module = importlib.import_module(f"lighttime.cli.{name}")
     application = typer.Typer(
         add_completion=False,
@@ -87,7 +90,8 @@ def run_subcommand(name: str, arguments: Sequence[str]) -> None:
     )
     application.command(name)(getattr(module, f"{name}_command"))
     try:
-        application(args=list(arguments), prog_name=f"lighttime {name}")
+        with show_stages(StagePrinter() if name in _STAGED_COMMANDS else None):
+            application(args=list(arguments), prog_name=f"lighttime {name}")
     except SystemExit as error:
         if isinstance(error.__context__, BrokenPipeError) and error.code == 1:
             sys.exit(EXIT_BROKEN_PIPE)  # Typer's status would mean a broken promise

@@ -54,7 +54,11 @@ class StagePrinter:
         with suppress(OSError):  # the command's result does not depend on standard error
             if sys.stderr and sys.stderr.isatty():
                 print(_ERASE_LINE + text, end="", file=sys.stderr, flush=True)
-            elif sys.stderr and stage and now >= max(self._line_time, stage.start_time) + LINE_INTERVAL_S:
+            elif (
+                sys.stderr
+                and stage
+                and now >= max(self._line_time, stage.start_time) + LINE_INTERVAL_S
+            ):
                 self._line_time = now
                 print(text, file=sys.stderr, flush=True)
 
