@@ -13,7 +13,7 @@ from msgspec import Meta
 from xxhash import xxh3_64
 
 from lighttime.plan.constants import BULK, EXPEDITED, NEVER
-from lighttime.plan.fragments import compute_charge, limit_to_relays
+from lighttime.plan.fragments import compute_charge, get_base_bundle_size, limit_to_relays
 from lighttime.plan.units import describe_size
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.interface import NO_FRAME, FrameId
@@ -229,7 +229,7 @@ def describe_oversized_payload(
     run_config: RunConfig, source: int, destination: int, size: int
 ) -> str:
     """Say why the node `destination` can never get a payload of `size` bytes, or return ""."""
-    plan, max_bundle_size = run_config.plan, run_config.settings.max_bundle_size
+    plan, max_bundle_size = run_config.plan, get_base_bundle_size(run_config.settings)
     node = plan.nodes[destination]
     if compute_charge(size, max_bundle_size) > node.bundle_capacity:
         return (

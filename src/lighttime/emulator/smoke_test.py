@@ -13,6 +13,7 @@ from msgspec import structs
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger.columns import FIRST_FIELD_COLUMN, KIND_COLUMN, convert_rows
 from lighttime.ledger.schema import DELIVER
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.scenario.model import Scenario
@@ -28,7 +29,9 @@ _STEP_COUNT: Final = 1000
 
 
 def _count_bundles(flow: Flow, plan_end: int, settings: Settings) -> int:
-    return flow.count_submissions(plan_end) + flow.count_bytes(plan_end) // settings.max_bundle_size
+    return flow.count_submissions(plan_end) + flow.count_bytes(plan_end) // get_base_bundle_size(
+        settings
+    )
 
 
 def _select_samples(flows: list[Flow], plan_end: int, settings: Settings) -> list[Flow]:

@@ -11,7 +11,11 @@ import numpy as np
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND, UNLIMITED
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
+from lighttime.plan.settings import Settings
 
+# Unless `max_bundle_size` is stated: the largest fragment of a client, of an export, and of a flow
+# whose routes permit no more.
+BASE_BUNDLE_SIZE: Final = 1_000_000
 MIN_STORED_BUNDLES: Final = 8
 MIN_FRAGMENT_SIZE: Final = 2 * BUNDLE_STORAGE_OVERHEAD
 MAX_FRAGMENT_COUNT: Final = 1 << 17  # of a client's submission; each takes memory
@@ -20,6 +24,17 @@ _MIN_BUNDLES_PER_PASS: Final = 8
 MAX_UNFRAGMENTED_FACTOR: Final = 4
 # The routing table of a plan update that has each flow's `max_fragment_size` for its contacts.
 FRAGMENT_LIMITS_TABLE: Final = "fragment_limits"
+
+
+def get_base_bundle_size(settings: Settings) -> int:
+    return settings.max_bundle_size or BASE_BUNDLE_SIZE
+
+
+def get_fragment_limit(max_bundle_size: int | None, flow: Flow) -> int:
+    """Return the largest fragment of `flow`, given the setting `max_bundle_size`."""
+    if max_bundle_size is None and flow.max_fragment_size < UNLIMITED:
+        return flow.max_fragment_size
+    return min(max_bundle_size or BASE_BUNDLE_SIZE, flow.max_fragment_size)
 
 
 def measure_links(plan: Plan) -> tuple[FloatArray, IntArray]:
@@ -71,6 +86,10 @@ class _RouteLimits:
             pair = flow.bundle_source.node, flow.destination.node
             size, limit = self._forecast.get(pair, (0, UNLIMITED))
             self._forecast[pair] = max(size, flow.max_size), min(limit, flow.max_fragment_size)
+
+    def get_derived_size(self, source: int, destination: int) -> int:
+        limit = self._forecast.get((source, destination), (0, UNLIMITED))[1]
+        return limit if BASE_BUNDLE_SIZE < limit < UNLIMITED else BASE_BUNDLE_SIZE
 
     def find_limit(self, source: int, destination: int, size: int) -> int:
         max_size, limit = self._forecast.get((source, destination), (MIN_FRAGMENT_SIZE, UNLIMITED))
@@ -151,7 +170,7 @@ def measure_fragments(
 
 def choose_fragment_size(
     plan: Plan,
-    max_bundle_size: int,
+    max_bundle_size: int | None,
     source: int,
     destination: int,
     size: int,
@@ -159,14 +178,15 @@ def choose_fragment_size(
 ) -> int:
     """Return the payload bytes per fragment for a submission of `size` bytes.
 
-    It is below `max_bundle_size` if otherwise `source` or `destination` could not store one more
+    If `max_bundle_size` is None, that derived for the flows between the nodes applies. The result
+    is below `max_bundle_size` if otherwise `source` or `destination` could not store one more
     bundle beside the submission, or a node could store some, but not `MIN_STORED_BUNDLES`. Such
     nodes could not resolve a deadlock. It also suits the passes and stores of the route, for
     which a plan update may have set `revised_limit`.
     """
-    route_limit = _get_route_limits(plan).find_limit(
-        source, destination, min(size, max_bundle_size)
-    )
+    limits = _get_route_limits(plan)
+    max_bundle_size = max_bundle_size or limits.get_derived_size(source, destination)
+    route_limit = limits.find_limit(source, destination, min(size, max_bundle_size))
     route_limit = min(route_limit, revised_limit)
     source_capacity = plan.nodes[source].bundle_capacity
     min_size = (

@@ -35,6 +35,7 @@ from lighttime.protocol.ltp.events import (
     SignalReceived,
 )
 from lighttime.protocol.ltp.messages import Batch, is_passive
+from lighttime.protocol.ltp.parameters import BLOCK_GROWTH_TABLE
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.neighbor import Neighbor
 from lighttime.protocol.routing.balanced import BalancedRouter
@@ -68,7 +69,7 @@ class Agent:
         self.commit_now = commit_now
         self._checked_size = 0  # storage use at the end of the previous event
         self.custodian: Custodian = Custodian(context, journal)
-        self.custodian.fragment_limits = routing_tables.get(FRAGMENT_LIMITS_TABLE)
+        self._load_size_limits(routing_tables)
         self.delivery: Delivery = Delivery(context, self.custodian, journal, delivered)
         self.admission = Admission(self.custodian, journal)
         self._create_radios = create_radios
@@ -143,7 +144,7 @@ class Agent:
     def apply_plan_update(self, routing_tables: dict[str, IntArray]) -> None:
         """Route on `context.plan`, whose contacts have changed."""
         services = self._services
-        self.custodian.fragment_limits = routing_tables.get(FRAGMENT_LIMITS_TABLE)
+        self._load_size_limits(routing_tables)
         routing, router = self._create_router(routing_tables)
         services.signal_relay.router = router
         services.division.apply_plan_update(routing_tables)
@@ -236,6 +237,11 @@ class Agent:
                 self.neighbors[peer] = neighbor
             self._last_neighbor = neighbor
         return neighbor
+
+    def _load_size_limits(self, routing_tables: dict[str, IntArray]) -> None:
+        self.custodian.fragment_limits = routing_tables.get(FRAGMENT_LIMITS_TABLE)
+        growth = routing_tables.get(BLOCK_GROWTH_TABLE)
+        self.context.block_growth_divisor = 0 if growth is None else growth.item()
 
     def _create_router(self, routing_tables: dict[str, IntArray]) -> tuple[RouterContext, Router]:
         context = self.context

@@ -9,8 +9,9 @@ from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.forwarding.bound_queue import ClaimDecision
 from lighttime.protocol.forwarding.hop_queue import Assignment, AssignmentHeap, HopQueue
+from lighttime.protocol.ltp.import_session import MAX_REPAIR_WAIT
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
-from lighttime.protocol.ltp.parameters import MAX_BLOCK_AIRTIME
+from lighttime.protocol.ltp.parameters import MAX_BLOCK_AIRTIME, REFERENCE_SEGMENT_SIZE
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ltp.transmitter import Transmitter
@@ -48,6 +49,7 @@ class Aggregator:
         self._hop = hop
         self._back_pressure = back_pressure
         self._by_deadline = by_deadline
+        self._processing_round_trip: int = 2 * span.context.settings.processing_delay
         self._expired = _ExpiredRanges(span)
         self.block_key = 0  # of the latest block
         self.block_deadline = NEVER  # for the arrival of that block at the neighbor
@@ -136,6 +138,33 @@ class Aggregator:
         can_repair = self._span.can_answer(self._context.now)
         return self._span.parameters.get_block_size(schedule.rate, schedule.loss, can_repair)
 
+    def _get_max_growth(self, base_size: int) -> int:
+        """Return how many bytes a block may have beyond `base_size`."""
+        span = self._span
+        size = span.parameters.max_grown_size - base_size
+        may_grow = size > 0 and self._context.block_growth_divisor and len(span.transmitters) == 1
+        return size if may_grow and span.can_answer(self._context.now) else 0
+
+    def _measure_growth(
+        self, bundle_range: BundleRange, slack: int, transmitter: Transmitter
+    ) -> int:
+        """Return how many bytes beyond the base size may follow the range's start in its block.
+
+        The range arrives with the end of its block. The time for these bytes is a small share of
+        the latency that it has already, so a backlog costs fewer blocks and no noticeable time.
+        """
+        context, schedule = self._context, transmitter.radio.schedule
+        age = context.now - bundle_range.expiry + bundle_range.holding.lifetime
+        delay = max(0, min(age, slack)) // context.block_growth_divisor
+        size = compute_volume(min(delay, MAX_LOOKAHEAD), schedule.rate)
+        round_trip = 2 * schedule.delay + self._processing_round_trip
+        if schedule.loss and round_trip <= MAX_REPAIR_WAIT:
+            # Intact bundles wait for a prompt repair, which may now take one more round.
+            twice_lost_count = size / REFERENCE_SEGMENT_SIZE * schedule.loss * schedule.loss
+            repair_delay = int(min(1.0, twice_lost_count) * round_trip)
+            size = max(0, size - compute_volume(repair_delay, schedule.rate))
+        return size
+
     def _list_usable_radios(self, heap: AssignmentHeap) -> list[Radio]:
         """Return the radios that `heap` permits. A failed link counts, or it gets no traffic."""
         return [link.radio for link in self._span.transmitters if link.type_bit & heap.link_mask]
@@ -185,10 +214,13 @@ class Aggregator:
         schedule.seek(now)
         segment_size = self._span.parameters.segment_size
         volume = compute_volume(min(schedule.window_end - now, MAX_LOOKAHEAD), schedule.rate)
-        remaining_size = self._get_block_size(transmitter)
+        base_size = self._get_block_size(transmitter)
+        max_growth = self._get_max_growth(base_size)
+        remaining_size = base_size + max_growth
         volume = min(volume - MAX_HEADER_SIZE, 2 * remaining_size)  # keeps the product unboxed
         volume = volume * segment_size // (segment_size + TYPICAL_HEADER_SIZE)
         remaining_size = min(remaining_size, volume)
+        selected_size = 0
         remaining_charge = credit.max_block_charge
         selected: list[BundleRange] = []
         while (found := self._find_next(heap)) is not None and (selected or not self._expired.size):
@@ -199,6 +231,9 @@ class Aggregator:
             if decision is not None and decision.max_block_size:
                 remaining_size = min(remaining_size, decision.max_block_size)
             slack = assignment.measure_slack(now, bundle_range)
+            if max_growth:
+                growth = self._measure_growth(bundle_range, slack, transmitter)
+                remaining_size = min(remaining_size, max(0, base_size - selected_size) + growth)
             if 0 <= slack < _MAX_LIMITING_SLACK:
                 slack_size = compute_volume(slack // SLACK_DIVISOR, schedule.rate)
                 remaining_size = min(remaining_size, slack_size)
@@ -231,7 +266,9 @@ class Aggregator:
             charge = bundle_range.get_charge()
             if not is_duplicate_check:
                 credit.add_in_flight(holding.traffic_class, charge)
-            remaining_size -= bundle_range.get_size()
+            size = bundle_range.get_size()
+            selected_size += size
+            remaining_size -= size
             remaining_charge -= charge
             if is_alone:
                 break

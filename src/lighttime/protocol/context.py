@@ -32,6 +32,7 @@ class Context(Scheduler):
         self.incarnation = incarnation
         self.ledger = ledger
         self.payloads = payloads
+        self.block_growth_divisor = 0  # see BLOCK_GROWTH_TABLE; with 0, blocks do not grow
         self.due_peers = vec[i64]()  # the neighbors whose links need service
         self._first_event: Event | None = None
         self._last_event: Event | None = None

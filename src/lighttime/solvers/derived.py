@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.constants import HOUR, MINUTE, SECOND
-from lighttime.plan.fragments import compute_charge
+from lighttime.plan.fragments import compute_charge, get_base_bundle_size
 from lighttime.plan.model import FloatArray, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.timers import round_up
@@ -42,10 +42,10 @@ def compute_min_storage(plan: Plan, settings: Settings, peaks: FloatArray) -> Fl
         net_sizes[flow.source.node] += flow.count_bytes(plan.end)
         net_sizes[flow.destination.node] -= flow.count_bytes(plan.end)
         if flow.is_backlog:
-            charge = compute_charge(flow.size, settings.max_bundle_size)
+            charge = compute_charge(flow.size, get_base_bundle_size(settings))
             initial_sizes[flow.source.node] += flow.count_submissions(plan.end) * charge
     max_size = max((flow.max_size for flow in plan.flows), default=1)
-    charge = compute_charge(max_size, settings.max_bundle_size)
+    charge = compute_charge(max_size, get_base_bundle_size(settings))
     sizes = np.maximum(sizes * (net_sizes <= 0), initial_sizes)
     return np.asarray(np.maximum(sizes, MIN_STORED_SUBMISSIONS * charge))
 

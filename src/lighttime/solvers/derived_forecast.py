@@ -13,7 +13,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER, PRIORITY_NAMES, SECOND
-from lighttime.plan.fragments import compute_charge
+from lighttime.plan.fragments import compute_charge, get_base_bundle_size
 from lighttime.plan.model import FloatArray, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.ltp.parameters import (
@@ -199,7 +199,7 @@ def forecast_traffic(plan: Plan, settings: Settings) -> Forecast:
         link_masks,
         link_gaps,
         1 - (1 - table.loss) ** np.ceil(block_size / unit_size),
-        _build_batches(plan, settings.max_bundle_size),
+        _build_batches(plan, get_base_bundle_size(settings)),
         settings.custody_signal_delay,
         bin_length,
     )

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import structs
 
 from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER, SECOND
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
@@ -135,7 +136,7 @@ def _merge_traffic(
     """Return one demand per origin, deadline vertex and priority, however `flows` divide them."""
     flows = [_shorten_lifetimes(flow, plan.end) for flow in flows]
     demands, sizes = split_traffic(vertices, flows)
-    sizes += BUNDLE_HEADER_SIZE * np.maximum(demands.count, sizes // settings.max_bundle_size)
+    sizes += BUNDLE_HEADER_SIZE * np.maximum(demands.count, sizes // get_base_bundle_size(settings))
     expiries = np.empty_like(sizes)
     order = demands.flow.argsort()
     bounds = demands.flow[order].searchsorted(np.arange(1, len(flows)))

@@ -3,13 +3,13 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import chain
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import structs
 
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
-from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR, measure_links
+from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR, get_base_bundle_size, measure_links
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.routing.cost_tables import MIN_ENTRY_COUNT
@@ -22,6 +22,9 @@ from lighttime.protocol.routing.graph import (
 )
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
+
+# By flow: the largest fragment if `max_bundle_size` is derived, or UNLIMITED if it needs none.
+BUNDLE_SIZES_TABLE: Final = "bundle_sizes"
 
 _LATENCY_SAMPLE_COUNT: Final = 200
 _LATENCY_QUANTILE: Final = 0.9
@@ -45,7 +48,13 @@ _MIN_LINK_SHARE: Final = 0.02  # of a flow's bytes
 _GOLDEN_RATIO: Final = (1 + 5**0.5) / 2
 
 
-def _list_active_flows(plan: Plan) -> list[Flow]:
+class FlowSamples(NamedTuple):
+    flow: Flow
+    times: list[int]  # of some of its submissions
+    routes: list[list[int]]  # the windows of the route of each
+
+
+def list_active_flows(plan: Plan) -> list[Flow]:
     return [
         flow
         for flow in plan.flows
@@ -55,7 +64,7 @@ def _list_active_flows(plan: Plan) -> list[Flow]:
 
 def estimate_typical_latency(plan: Plan, search: RouteSearch) -> int:
     """Return a high quantile of the least latency of the flows or, without any, of node pairs."""
-    flows, node_count = _list_active_flows(plan), len(plan.nodes)
+    flows, node_count = list_active_flows(plan), len(plan.nodes)
     latencies = [0]
     for index in range(_LATENCY_SAMPLE_COUNT if node_count else 0):
         fraction = index * _GOLDEN_RATIO % 1
@@ -98,7 +107,7 @@ def choose_targets(
     duration = min(max(duration, typical_latency), plan.end) + 1
     counts = [0] * (2 * node_count)
     sources = defaultdict(set)
-    for flow in _list_active_flows(plan):
+    for flow in list_active_flows(plan):
         target = _get_target(flow, hop_costs)
         counts[target] += flow.count_submissions(plan.end)
         sources[target].add(flow.source.node)
@@ -143,10 +152,10 @@ def create_sampling_search(
     return RouteSearch(tables, settings.processing_delay)
 
 
-def _sample_routes(
+def sample_routes(
     plan: Plan, search: RouteSearch, hop_costs: list[int], flows: list[Flow]
-) -> list[tuple[Flow, list[list[int]]]]:
-    """Return each flow with the windows of the routes of some of its submissions.
+) -> list[FlowSamples]:
+    """Return the routes of some submissions of each of `flows` that has a route.
 
     The routes avoid links that could carry only a small share of the flow, if others exist.
     """
@@ -182,11 +191,13 @@ def _sample_routes(
         for time in _choose_sample_times(flow, plan.end, last_time, max_count)
     )
     min_volumes = [_MIN_LINK_SHARE * flow.count_bytes(plan.end) for flow in flows]
-    routes: dict[int, list[list[int]]] = defaultdict(list)
+    results: dict[int, FlowSamples] = {}
     for _, time, index in samples:
         if windows := find_windows(flows[index], time, min_volumes[index]):
-            routes[index].append(windows)
-    return [(flows[index], flow_routes) for index, flow_routes in routes.items()]
+            result = results.setdefault(index, FlowSamples(flows[index], [], []))
+            result.times.append(time)
+            result.routes.append(windows)
+    return list(results.values())
 
 
 def _choose_sample_times(
@@ -209,22 +220,25 @@ def limit_fragment_sizes(plan: Plan, settings: Settings, tables: dict[str, IntAr
     least_limit = int(link_limits[link_limits > 0].min(initial=UNLIMITED))
 
     def is_too_large(flow: Flow, limit: int) -> bool:
-        return min(flow.max_size, settings.max_bundle_size) > MAX_UNFRAGMENTED_FACTOR * limit
+        return min(flow.max_size, get_base_bundle_size(settings)) > MAX_UNFRAGMENTED_FACTOR * limit
 
-    flows = [flow for flow in _list_active_flows(plan) if is_too_large(flow, least_limit)]
+    flows = [flow for flow in list_active_flows(plan) if is_too_large(flow, least_limit)]
     search = create_sampling_search(tables, settings, flows)
     limits = {}
-    for flow, routes in _sample_routes(plan, search, tables["hop_costs"].tolist(), flows):
+    for flow, _, routes in sample_routes(plan, search, tables["hop_costs"].tolist(), flows):
         limit = int(link_limits[search.windows[LINK, [*chain(*routes)]]].min())
         if is_too_large(flow, limit):
             limits[flow.name] = limit
+    sizes = tables.get(BUNDLE_SIZES_TABLE, np.full(len(plan.flows), UNLIMITED)).tolist()
     return [
-        structs.replace(flow, max_fragment_size=limits.get(flow.name, UNLIMITED))
-        for flow in plan.flows
+        structs.replace(flow, max_fragment_size=limits.get(flow.name, size))
+        for flow, size in zip(plan.flows, sizes, strict=True)
     ]
 
 
-def estimate_loads(plan: Plan, search: RouteSearch, hop_costs: list[int]) -> dict[str, IntArray]:
+def estimate_loads(
+    plan: Plan, search: RouteSearch, samples: list[FlowSamples]
+) -> dict[str, IntArray]:
     """Return two tables with sorted columns, or none if no flow has a route.
 
     "transit_load": node, destination, previous hop or -1, next hop, priority, bytes, source.
@@ -232,7 +246,7 @@ def estimate_loads(plan: Plan, search: RouteSearch, hop_costs: list[int]) -> dic
     """
     sizes: Counter[tuple[int, ...]] = Counter()
     hop_loads: dict[tuple[int, int], list[int]] = defaultdict(lambda: [0, 0])
-    for flow, routes in _sample_routes(plan, search, hop_costs, _list_active_flows(plan)):
+    for flow, _, routes in samples:
         size = flow.count_bytes(plan.end) // len(routes)
         count = flow.count_submissions(plan.end) // len(routes)
         source, destination = flow.source.node, flow.destination.node

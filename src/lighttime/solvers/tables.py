@@ -7,8 +7,10 @@ import numpy as np
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.aggregation import TYPICAL_HEADER_SIZE
+from lighttime.protocol.ltp.parameters import BLOCK_GROWTH_DIVISOR, BLOCK_GROWTH_TABLE
 from lighttime.protocol.routing.graph import MAX_VOLUME, build_graph_tables
 from lighttime.protocol.routing.search import RouteSearch
+from lighttime.solvers.bundle_sizes import derive_bundle_sizes
 from lighttime.solvers.contention import estimate_contention, estimate_stranded_share
 from lighttime.solvers.quotas import build_quota_tables
 from lighttime.solvers.reservations import build_reservation_table
@@ -18,6 +20,8 @@ from lighttime.solvers.route_samples import (
     create_sampling_search,
     estimate_loads,
     estimate_typical_latency,
+    list_active_flows,
+    sample_routes,
 )
 
 _MIN_CONTENTION: Final = 0.02
@@ -36,9 +40,13 @@ def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
     tables["hop_costs"] = np.array(hop_costs, dtype=np.int64)
     tables |= choose_targets(plan, tables, hop_costs, latency)
     search = create_sampling_search(tables, settings, plan.flows)
-    tables |= estimate_loads(plan, search, hop_costs)
+    samples = sample_routes(plan, search, hop_costs, list_active_flows(plan))
+    tables |= estimate_loads(plan, search, samples)
+    tables |= derive_bundle_sizes(plan, settings, tables, samples)
     if algorithm == "balanced":
-        tables |= _plan_traffic(plan, settings, tables, search)
+        # Planners count on blocks of the base size, and contended stores on their turnover.
+        growth = {BLOCK_GROWTH_TABLE: np.array([BLOCK_GROWTH_DIVISOR])}
+        tables |= _plan_traffic(plan, settings, tables, search) or growth
     return tables
 
 

@@ -22,6 +22,7 @@ from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
 from lighttime.plan.constants import UNLIMITED
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import Flow, IntArray
 from lighttime.plan.submissions import SubmissionIndex
 from lighttime.plan.units import format_duration, format_size
@@ -222,7 +223,7 @@ class Candidates:
 
     def list_routing_choices(self) -> Stage:
         """Return the changes that use the same contacts and storage in another way."""
-        plan, max_size = self._plan, self._settings.max_bundle_size
+        plan, max_size = self._plan, get_base_bundle_size(self._settings)
 
         def build_undos(*options: tuple[str, ...]) -> list[Undo]:
             return [Undo(Diagnosis(Failure.ROUTING), assignments=item) for item in options if item]

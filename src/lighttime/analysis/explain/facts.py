@@ -15,7 +15,7 @@ from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.analysis.summary import CAUSE_DESCRIPTIONS
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND, UNLIMITED
-from lighttime.plan.flow_table import get_flow_table
+from lighttime.plan.fragments import get_fragment_limit
 from lighttime.plan.model import ContactTable
 from lighttime.plan.units import describe_duration, describe_size, format_count
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
@@ -39,8 +39,9 @@ def is_store_full(run: FinishedRun, node: int) -> bool:
     if 4 * peak < run.plan.nodes[node].storage_bytes:
         return False
     limit = _compute_shared_limit(run, node)
-    largest_size = int(get_flow_table(run.plan).max_sizes.max(initial=0))
-    largest_size = min(largest_size, run.run_config.settings.max_bundle_size)
+    max_size = run.run_config.settings.max_bundle_size
+    sizes = (min(flow.max_size, get_fragment_limit(max_size, flow)) for flow in run.plan.flows)
+    largest_size = max(sizes, default=0)
     return peak >= max(limit // 2, round(_FULL_FRACTION * limit) - largest_size, 1)
 
 

@@ -16,6 +16,7 @@ from lighttime.cluster.local.resources import Machine
 from lighttime.emulator.descriptors import count_required_descriptors
 from lighttime.plan.arrays import sort_unique
 from lighttime.plan.constants import SECOND
+from lighttime.plan.fragments import get_fragment_limit
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
@@ -126,7 +127,7 @@ def _estimate_backlogs(plan: Plan) -> tuple[FloatArray, FloatArray]:
 def _estimate_fragment_costs(plan: Plan, settings: Settings) -> FloatArray:
     """Return each node's memory and disk for the fragments that wait at it as their source."""
     costs = np.zeros((len(plan.nodes), 2))
-    sizes = [min(settings.max_bundle_size, flow.max_fragment_size) for flow in plan.flows]
+    sizes = [get_fragment_limit(settings.max_bundle_size, flow) for flow in plan.flows]
     pairs = [pair for pair in zip(plan.flows, sizes, strict=True) if pair[0].max_size > pair[1]]
     if not pairs:
         return costs

@@ -19,7 +19,7 @@ MAX_PLANNED_DIVISOR: Final = 8  # a bundle that has not arrived yet keeps at mos
 SMALL_BUNDLE_DIVISOR: Final = 200  # three headrooms of 1/n of the store fit in the reserve
 
 
-def find_largest_bundle(plan: Plan, max_bundle_size: int) -> int:
+def find_largest_bundle(plan: Plan, max_bundle_size: int | None) -> int:
     """Return the charge of a bundle of the largest forecast submission, or 0 without flows."""
     if not plan.flows:
         return 0

@@ -4,9 +4,9 @@ from __future__ import annotations
 
 from typing import Final
 
-from lighttime.ledger.schema import CLIENT_STREAM, MERGE, STORE, STREAM_KIND_SHIFT
+from lighttime.ledger.schema import CLIENT_STREAM, FLOW_STREAM, MERGE, STORE, STREAM_KIND_SHIFT
 from lighttime.plan.constants import MINUTE, SECOND, UNLIMITED
-from lighttime.plan.fragments import choose_fragment_size, compute_charge
+from lighttime.plan.fragments import choose_fragment_size, compute_charge, get_base_bundle_size
 from lighttime.plan.model import IntArray
 from lighttime.protocol.bp.block import Entry
 from lighttime.protocol.bp.encoder import BundleEncoder
@@ -45,7 +45,9 @@ class Custodian:
 
     def choose_fragment_size(self, header: Header) -> int:
         plan = self.context.plan
-        max_bundle_size = self.context.settings.max_bundle_size
+        max_bundle_size: int | None = self.context.settings.max_bundle_size
+        if header.stream >> STREAM_KIND_SHIFT != FLOW_STREAM:
+            max_bundle_size = get_base_bundle_size(self.context.settings)
         limit = self.get_fragment_limit(header.stream)
         return choose_fragment_size(
             plan, max_bundle_size, header.source, header.destination, header.total_length, limit

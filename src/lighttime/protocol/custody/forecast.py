@@ -6,7 +6,7 @@ import numpy as np
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MINUTE
 from lighttime.plan.flow_table import get_flow_table
-from lighttime.plan.fragments import choose_fragment_size, compute_charge
+from lighttime.plan.fragments import BASE_BUNDLE_SIZE, choose_fragment_size, compute_charge
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.protocol.custody.classes import SOURCE_CLASS, get_traffic_class
 
@@ -50,7 +50,7 @@ class TrafficForecast:
     """Reads the routing table "transit_load" of `tables`."""
 
     def __init__(
-        self, plan: Plan, max_bundle_size: int, node: int, tables: dict[str, IntArray]
+        self, plan: Plan, max_bundle_size: int | None, node: int, tables: dict[str, IntArray]
     ) -> None:
         self._plan = plan
         self._node = node
@@ -61,9 +61,10 @@ class TrafficForecast:
         self.largest_submission = 0  # the charge of the node's own
         table = get_flow_table(plan)
         size = int(table.max_sizes[table.destinations == node].max(initial=0))
-        self.largest_delivery = compute_charge(size, max_bundle_size) if size else 0
+        base_size = max_bundle_size or BASE_BUNDLE_SIZE
+        self.largest_delivery = compute_charge(size, base_size) if size else 0
         # The charge of the largest bundle that starts at, passes or ends at the node.
-        self.largest_bundle = min(size, max_bundle_size) + BUNDLE_STORAGE_OVERHEAD if size else 0
+        self.largest_bundle = min(size, base_size) + BUNDLE_STORAGE_OVERHEAD if size else 0
         self._period = 0
         columns = tables.get("transit_load", np.empty((_LOAD_ROW_COUNT, 0), np.int64))
         start, end = columns[0].searchsorted([node, node + 1])
@@ -105,7 +106,11 @@ class TrafficForecast:
         return self._period
 
     def _add_flow(
-        self, flow: Flow, fraction: float, hops: list[tuple[int, int, int]], max_bundle_size: int
+        self,
+        flow: Flow,
+        fraction: float,
+        hops: list[tuple[int, int, int]],
+        max_bundle_size: int | None,
     ) -> None:
         source, destination, max_size = (
             flow.bundle_source.node,

@@ -13,6 +13,11 @@ REFERENCE_SEGMENT_SIZE: Final = 1400  # a contact's loss rate is that of a segme
 MAX_BLOCK_SIZE: Final = 4_000_000
 MAX_BLOCK_AIRTIME: Final = 16 * SECOND
 BLOCKS_PER_STORE: Final = 10
+# A derived block grows beyond these three limits by an airtime of 1/n of its bundles' age and slack.
+BLOCK_GROWTH_DIVISOR: Final = 512
+BLOCK_GROWTH_TABLE: Final = "block_growth"  # the routing table with that n, if blocks may grow
+MAX_GROWN_BLOCK_SIZE: Final = 256_000_000
+GROWN_BLOCKS_PER_STORE: Final = 64
 # Without a return contact or partial custody, one lost segment loses its whole block.
 MAX_UNREPAIRED_SEGMENTS: Final = 64
 MAX_UNREPAIRED_BLOCK_LOSS: Final = 0.05
@@ -58,6 +63,9 @@ class HopParameters:
         self._block_size: int = hop.block_size or ltp.block_size or 0
         storage = min(plan.nodes[node].storage_bytes, plan.nodes[peer].storage_bytes)
         self._max_block_size: int = min(MAX_BLOCK_SIZE, storage // BLOCKS_PER_STORE)
+        self.max_grown_size: int = 0
+        if settings.custody.partial_blocks and not self._block_size:
+            self.max_grown_size = min(MAX_GROWN_BLOCK_SIZE, storage // GROWN_BLOCKS_PER_STORE)
         self._max_buffered_size: int = plan.nodes[peer].input_buffer_size
         self.reorder_time: int = min(MAX_REORDER_TIME, self.margin // 2)
         self.has_partial_custody: bool = settings.custody.partial_blocks

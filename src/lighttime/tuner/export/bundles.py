@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.solvers.route_samples import limit_fragment_sizes
@@ -40,7 +41,7 @@ class BundleMix:
 def build_bundle_mix(plan: Plan, settings: Settings) -> BundleMix:
     """Split the submissions of `plan` as the trials do, so that bundles fit their passes."""
     flows = limit_fragment_sizes(plan, settings, build_routing_tables(plan, settings))
-    max_sizes = [min(settings.max_bundle_size, flow.max_fragment_size) for flow in flows]
+    max_sizes = [min(get_base_bundle_size(settings), flow.max_fragment_size) for flow in flows]
     sizes: list[IntArray] = []
     counts: list[IntArray] = []
     for flow, max_size in zip(flows, max_sizes, strict=True):

@@ -9,6 +9,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.constants import SECOND
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, format_count, format_size
 from lighttime.scenario.formats.times import describe_plan_time
@@ -165,7 +166,7 @@ def _describe_split_passes(model: SampleModel, settings: Settings) -> list[str]:
     return [
         "NOT met: ION sends each bundle within one contact, and some passes have several. "
         f"Set max_bundle_size to {format_size(size)}."
-    ] * (size < settings.max_bundle_size)
+    ] * (size < get_base_bundle_size(settings))
 
 
 def _list_required_trials(

@@ -11,6 +11,7 @@ import numpy as np
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MILLISECOND, SECOND
 from lighttime.plan.errors import InputError
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import Endpoint, Flow
 from lighttime.plan.units import describe_size
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
@@ -102,7 +103,7 @@ def _build_duct(node: ExportedNode, span: ExportedSpan, direction: str) -> JsonO
 def compute_pipeline_size(model: ExportModel, bundle_count: int, payload_size: int) -> int:
     """Return the bytes of the half of a pipeline that HDTN uses."""
     size = payload_size + bundle_count * BUNDLE_STORAGE_OVERHEAD
-    return max(size, model.settings.max_bundle_size + _BUNDLE_HEADER_ALLOWANCE)
+    return max(size, get_base_bundle_size(model.settings) + _BUNDLE_HEADER_ALLOWANCE)
 
 
 def _build_pipeline(model: ExportModel, bundle_count: int, payload_size: int) -> JsonObject:
@@ -124,7 +125,9 @@ def _build_application_induct(port: int) -> JsonObject:
 
 
 def _build_application_outduct(model: ExportModel, next_hop: int, port: int) -> JsonObject:
-    size = max(_APPLICATION_PIPELINE_LENGTH * model.settings.max_bundle_size, _MIN_APPLICATION_SIZE)
+    size = max(
+        _APPLICATION_PIPELINE_LENGTH * get_base_bundle_size(model.settings), _MIN_APPLICATION_SIZE
+    )
     return _build_pipeline(model, _APPLICATION_PIPELINE_LENGTH, size) | {
         "name": "application",
         "convergenceLayer": "stcp",
@@ -242,7 +245,7 @@ def _build_node(
         "acsMaxFillsPerAcsPacket": 100,
         "acsSendPeriodMilliseconds": 1000,
         "retransmitBundleAfterNoCustodySignalMilliseconds": model.plan.end // MILLISECOND,
-        "maxBundleSizeBytes": settings.max_bundle_size + _BUNDLE_HEADER_ALLOWANCE,
+        "maxBundleSizeBytes": get_base_bundle_size(settings) + _BUNDLE_HEADER_ALLOWANCE,
         "maxIngressBundleWaitOnEgressMilliseconds": 2000,
         "bufferRxToStorageOnLinkUpSaturation": True,
         "maxLtpReceiveUdpPacketSizeBytes": settings.ltp.segment_size + MAX_HEADER_SIZE,

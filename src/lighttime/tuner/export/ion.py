@@ -8,7 +8,7 @@ from typing import Final
 from lighttime.analysis.formatting import join_names
 from lighttime.plan.constants import PRIORITY_NAMES, SECOND, UNLIMITED
 from lighttime.plan.cursor import compute_volume
-from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR
+from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR, get_base_bundle_size
 from lighttime.plan.model import Flow, Plan
 from lighttime.plan.settings import Settings
 from lighttime.scenario.contact_list import Contact, list_table_contacts
@@ -144,7 +144,7 @@ def _format_memory(model: ExportModel, node: ExportedNode) -> str:
     block_sizes = [span.block_size for span in node.spans]
     block_sizes += [span.inbound_block_size for span in node.spans]
     # A block is closed by the first bundle that takes it beyond the aggregation threshold.
-    max_block_size = max(block_sizes, default=0) + settings.max_bundle_size
+    max_block_size = max(block_sizes, default=0) + get_base_bundle_size(settings)
     bytes_in_flight = sum(
         2 * span.delay * (span.outbound_rate + span.inbound_rate) // (8 * SECOND) + max_block_size
         for span in node.spans
@@ -235,14 +235,14 @@ def find_max_ion_bundle_size(plan: Plan, settings: Settings) -> int:
     ION sends a bundle in one contact, while a trial continues it in the next. The result is
     `max_bundle_size` if each such pass has a contact with space for several bundles.
     """
-    size = min(settings.max_bundle_size, max(flow.max_size for flow in plan.flows))
+    size = min(get_base_bundle_size(settings), max(flow.max_size for flow in plan.flows))
     limit = UNLIMITED
     for parts in _list_divided_passes(plan):
         volumes = [compute_volume(part.end - part.start, part.rate) for part in parts]
         if sum(volumes) >= size and max(volumes) < MAX_UNFRAGMENTED_FACTOR * size:
             limit = min(limit, max(volumes) // _BUNDLES_PER_CONTACT)
     if limit == UNLIMITED:
-        return settings.max_bundle_size
+        return get_base_bundle_size(settings)
     return min(size, max(_MIN_BUNDLE_SIZE, limit))
 
 

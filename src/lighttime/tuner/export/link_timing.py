@@ -9,6 +9,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.ltp.parameters import HopParameters
@@ -52,7 +53,7 @@ def _compute_ion_waits(
     ION paces and aggregates once per second. A bundle waits for a less urgent one in transmission,
     and then for the next one, which can join its block and be of any size.
     """
-    sizes = _find_max_bundle_sizes(plan, settings.max_bundle_size)
+    sizes = _find_max_bundle_sizes(plan, get_base_bundle_size(settings))
     has_higher_priority = np.maximum.accumulate(sizes[::-1])[::-1][1:] > 0
     blocking_sizes = (sizes[:-1] * has_higher_priority).max(axis=0)
 

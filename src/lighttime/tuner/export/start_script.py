@@ -8,6 +8,7 @@ from typing import Final
 
 from jinja2 import Environment, FileSystemLoader, StrictUndefined
 
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.settings_file import format_settings
 from lighttime.tuner.export.model import FLOWS_NAME, ExportModel
 from lighttime.tuner.export.ports import PORTS_NAME, PortsFile
@@ -43,7 +44,7 @@ def build_overlay(
     rows = parse_flow_rows(files[FLOWS_NAME])
     script = environment.get_template(f"start_{ports_file.program}.sh.j2").render(
         startup_seconds=startup_seconds,
-        max_received_size=max(_MIN_RECEIVED_SIZE, 2 * model.settings.max_bundle_size),
+        max_received_size=max(_MIN_RECEIVED_SIZE, 2 * get_base_bundle_size(model.settings)),
         flows=[_format_variables(row) for row in rows],
         receivers={row["destination"]: _format_variables(row) for row in rows}.values(),
     )

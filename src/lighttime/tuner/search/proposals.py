@@ -11,6 +11,7 @@ from msgspec import structs
 
 from lighttime.analysis.trial.outcome import Outcome, list_flow_classes
 from lighttime.plan.constants import SECOND
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.name_classes import classify_names
 from lighttime.plan.overrides import matches_pattern
@@ -59,7 +60,7 @@ class HopClasses:
                 groups.append([])
             groups[-1].append(hop)
         self.groups = [group for groups in by_pattern.values() for group in groups]
-        bundle_size = compute_mean_bundle_size(plan, settings.max_bundle_size)
+        bundle_size = compute_mean_bundle_size(plan, get_base_bundle_size(settings))
         self._values = {
             hop.name: derive_hop_values(plan, settings, hop, bundle_size) for hop in profiles
         }
@@ -227,7 +228,7 @@ def list_delivery_changes(
         reason = "Repeat each bundle in every pass of hops that have no return link"
         yield Change(reason, ("timers.policy=fixed", *assignments), "policy")
     max_size = max(flow.max_size for flow in hops.plan.flows)
-    bundle_size = min(settings.max_bundle_size, max_size)
+    bundle_size = min(get_base_bundle_size(settings), max_size)
     if assignments := _limit_late_lifetimes(resolve_plan(hops.plan, settings), outcomes):
         reason = "Expire at the deadline, because routing and queues act on the expiry"
         yield Change(reason, assignments, "deadline")

@@ -7,8 +7,10 @@ from typing import Final, Literal
 import numpy as np
 from msgspec import structs
 
+from lighttime.plan.fragments import BASE_BUNDLE_SIZE, get_base_bundle_size
 from lighttime.plan.model import ContactTable, FloatArray, Plan
 from lighttime.plan.settings import Settings
+from lighttime.plan.units import format_size
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.model import Scenario
@@ -135,6 +137,7 @@ def build_target_config(
     if not model.has_priorities:  # a lifetime that `settings` changes applies to every flow
         scenario = merge_queues(replace(scenario, settings=settings))
         settings = scenario.settings
+    settings = structs.replace(settings, max_bundle_size=get_base_bundle_size(settings))
     plan = scenario.plan
     actual, _ = resolve_unannounced_contacts(scenario, settings, target)
     planned, carried = (
@@ -163,12 +166,16 @@ def list_target_changes(plan: Plan, settings: Settings, target: Target) -> list[
         if any(getattr(hop, key, None) is not None for hop in settings.hops.values()):
             assignments.append(f"hops.*.{key}={value}")
     changes = [Change(f"The closest model of {target.upper()}", tuple(assignments))]
-    if (
-        target == "ion"
-        and (size := find_max_ion_bundle_size(plan, settings)) < settings.max_bundle_size
-    ):
+    if target == "ion" and (
+        size := find_max_ion_bundle_size(plan, settings)
+    ) < get_base_bundle_size(settings):
         reason = "ION sends each bundle within one contact, and some passes have several"
         changes.append(Change(reason, (f"max_bundle_size={size} B",)))
+    elif settings.max_bundle_size is None and any(
+        f.max_size > BASE_BUNDLE_SIZE for f in plan.flows
+    ):
+        reason = f"A bundle size that the exported memory limits of {target.upper()} support"
+        changes.append(Change(reason, (f"max_bundle_size={format_size(BASE_BUNDLE_SIZE)}",)))
     hops = HopClasses(plan, change_settings(settings, changes))
     changes += [hops.derive_change(*item) for item in model.hop_scales.items()]
     settings = change_settings(settings, changes)
