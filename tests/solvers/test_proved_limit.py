@@ -1,10 +1,13 @@
 """The proved limit against replays at the loads that `--load` creates."""
 
 import re
+from dataclasses import replace
 from random import Random
 
 import pytest
+from msgspec import structs
 
+from lighttime.plan.constants import SECOND
 from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers.bottleneck import assess_capacity
@@ -119,10 +122,41 @@ def make_random_lists(random):
     return make_scenario(contacts, flows, storage=storage, non_transit=["rover", "lander"])
 
 
-FITS_BY_CHANCE = pytest.mark.xfail(strict=True, reason="journal/bugs/list-fits-above-limit.md")
-
-
-@pytest.mark.parametrize("seed", [1000, 1001, 1002, pytest.param(1055, marks=FITS_BY_CHANCE)])
+@pytest.mark.parametrize("seed", [1000, 1001, 1002, 1055])
 def test_list_does_not_fit_just_above_its_limit(seed):
     scenario = make_random_lists(Random(seed))
-    assert not is_delivered(scenario, 1.01 * parse_limit(assess_scenario(scenario).bottleneck))
+    limit = parse_limit(assess_scenario(scenario).bottleneck)
+    assert not any(is_delivered(scenario, factor * limit) for factor in (1, 1.01, 1.02, 1.04))
+
+
+FITS_BY_CHANCE = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/periodic-flow-fits-above-limit.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("seed", "periodic_count"), [(73, 3), pytest.param(326, 1, marks=FITS_BY_CHANCE)]
+)
+def test_short_periodic_flows_do_not_fit_just_above_their_limit(seed, periodic_count):
+    random = Random(seed)
+    scenario = make_random_lists(random)
+    flows = scenario.plan.flows[periodic_count:]
+    for index, flow in enumerate(scenario.plan.flows[:periodic_count]):
+        count = random.randint(2, 25)
+        interval = random.randint(50, 5000 // count) * SECOND
+        end = flow.start + count * interval
+        flows.insert(index, structs.replace(flow, submissions=None, interval=interval, end=end))
+    scenario = replace(scenario, plan=replace(scenario.plan, flows=flows))
+    limit = parse_limit(assess_scenario(scenario).bottleneck)
+    assert not any(is_delivered(scenario, factor * limit) for factor in (1.003, 1.01, 1.05))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/path-bound-large-submission.md")
+def test_bound_sees_that_a_large_submission_exceeds_its_pass():
+    contacts = []
+    for start in range(0, 14_400, 3600):
+        contacts += both_ways("rover", "orbiter", start, start + 600, 1e6, 0.01)
+        contacts += both_ways("orbiter", "earth", start + 1200, start + 2400, 2e5, 300)
+    rows = [(7000, 40_000_000, 3600), (12_000, 1000, 3600)]
+    scenario = make_scenario(contacts, [make_flow("rover", "earth", submissions=rows)])
+    assert assess_scenario(scenario).planned_bytes < 31_000_000
