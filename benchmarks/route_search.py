@@ -19,6 +19,7 @@ import numpy as np
 
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import ALL_LINK_TYPES, DAY, HOUR, MILLISECOND, MINUTE, SECOND
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import Endpoint, Flow, Node, Plan
 from lighttime.plan.settings import RoutingSettings, Settings
 from lighttime.protocol.bp.header import Header
@@ -128,7 +129,7 @@ def measure_plan(plan: Plan, settings: Settings, duration: int) -> str:
     while events:
         now, created, index, count, node, previous_hop, depth = heappop(events)
         flow, router = plan.flows[index], get_router(node)
-        size = min(flow.size, settings.max_bundle_size)
+        size = min(flow.size, get_base_bundle_size(settings))
         bundles = (index, flow.destination.node, flow.priority, size, size, count)
         limits = (created + flow.lifetime, 0, ALL_LINK_TYPES)
         request = RouteRequest(*bundles, *limits, previous_hop, depth, flow.source.node)

@@ -9,6 +9,7 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.plan.constants import NEVER, SECOND
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.custody.backlog_table import MIN_BACKLOG_COUNT, BacklogTable
 from lighttime.protocol.custody.record_index import RecordIndex
@@ -36,7 +37,9 @@ def make_headers(min_lifetime=20_000, max_lifetime=90_000, priorities=(0, 1, 2))
 
 def submit_bundles(node, headers):
     for sequence, header in enumerate(headers):
-        store_submission(node, header, sequence, node.context.settings.max_bundle_size, SECOND)
+        store_submission(
+            node, header, sequence, get_base_bundle_size(node.context.settings), SECOND
+        )
     node.commit_if_requested()
 
 
@@ -245,7 +248,9 @@ def test_slices_do_not_depend_on_the_order_of_the_stored_records():
         simulation.run_until(0)
         node = simulation.nodes[0]
         for sequence in sequences:
-            store_submission(node, header, sequence, node.context.settings.max_bundle_size, SECOND)
+            store_submission(
+                node, header, sequence, get_base_bundle_size(node.context.settings), SECOND
+            )
             node.commit_if_requested()
         node.committer.write_commit(node.now, True)
         state = DurableState(simulation.stores[0].recover().records)

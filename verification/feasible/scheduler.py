@@ -11,7 +11,7 @@ from itertools import cycle, islice
 from operator import itemgetter
 
 from lighttime.plan.constants import SECOND
-from lighttime.plan.fragments import compute_charge
+from lighttime.plan.fragments import BASE_BUNDLE_SIZE, compute_charge
 from lighttime.plan.settings import Settings
 from verification.feasible.contacts import (
     PROCESSING_TIME,
@@ -90,7 +90,7 @@ class Scheduler:
 
     def reserve_path(self, path: list[Transfer], start: float, size: int) -> None:
         """Reserve the airtime and storage of `path`, and add its custody signals to it."""
-        charge = compute_charge(size, Settings().max_bundle_size)
+        charge = compute_charge(size, BASE_BUNDLE_SIZE)
         stored_time = arrival = start
         for transfer in path:
             pair = transfer.sender, transfer.receiver

@@ -13,8 +13,7 @@ from random import Random
 from typing import NamedTuple
 
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
-from lighttime.plan.fragments import compute_charge
-from lighttime.plan.settings import Settings
+from lighttime.plan.fragments import BASE_BUNDLE_SIZE, compute_charge
 from lighttime.scenario.model import Scenario
 from tests.support.scenarios import make_flow
 from verification.feasible.contacts import (
@@ -136,7 +135,7 @@ def generate_feasible(seed: int) -> Scenario:
             continue
         options = {"start": start, "size": size, "priority": priority}
         flows.append(make_flow(source, destination, lifetime=2 * (arrival - start), **options))
-        charge = compute_charge(size, Settings().max_bundle_size)
+        charge = compute_charge(size, BASE_BUNDLE_SIZE)
         storage_changes[source].append((start, charge))
         storage_changes[destination].append((arrival, -charge))
         for sender, receiver, reservations in hops:

@@ -11,7 +11,7 @@ from lighttime.emulator.tcpcl.addressing import map_external_nodes
 from lighttime.ledger import schema
 from lighttime.ledger.columns import ROW_COLUMN, TIME_COLUMN
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, SECOND
-from lighttime.plan.fragments import MIN_FRAGMENT_SIZE
+from lighttime.plan.fragments import MIN_FRAGMENT_SIZE, get_base_bundle_size
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
 from verification.history_check import records
@@ -155,7 +155,7 @@ class RefusalChecker:
                 flow.size for flow in plan.flows if (flow.priority == EXPEDITED) == is_expedited
             )
             reserve += 2 * _compute_max_charge(max(sizes, default=0))
-        slot_size = self._run_config.settings.max_bundle_size + BUNDLE_STORAGE_OVERHEAD
+        slot_size = get_base_bundle_size(self._run_config.settings) + BUNDLE_STORAGE_OVERHEAD
         return capacity - min(capacity / 2, max(reserve, slot_size))
 
     def _count_budget_refusals(self, node: int) -> Counter[int]:

@@ -26,6 +26,8 @@ _NO_RANGES: Final[list[int]] = []
 MAX_OVERTAKEN_FRAMES: Final = 64
 # Data bytes. A frame travels between processes in one message, whose size is limited.
 MAX_FRAME_SIZE: Final = 32_000_000
+# Without real payloads and clients, the message has only the ranges between the losses.
+MAX_VIRTUAL_FRAME_SIZE: Final = 512_000_000
 
 
 class ChannelOutput:
@@ -108,6 +110,8 @@ class Channel(Radio):
             if crash.node == self.peer
         ]
         self._peer_downtimes = downtimes or None
+        is_virtual = run_config.payload_mode == "virtual" and run_config.speed is None
+        self._max_frame_size = MAX_VIRTUAL_FRAME_SIZE if is_virtual else MAX_FRAME_SIZE
         self._burst: Burst | None = None
         # The linked list of the current burst's frames that are still to emit.
         self._next_frame: _PlannedFrame | None = None
@@ -210,7 +214,9 @@ class Channel(Radio):
             and (transmission.plain_charge or _continues_block(burst, transmission))
         ):
             return first + 1
-        cut = min(survivors.end, first + MAX_FRAME_SIZE // transmission.data_format.segment_size)
+        cut = min(
+            survivors.end, first + self._max_frame_size // transmission.data_format.segment_size
+        )
         latency = survivors.delay + self._processing_delay
         for time in transmission.data_format.action_times:
             if time >= burst.start + latency:
