@@ -77,7 +77,7 @@ class NodeSettings(Section, frozen=True):
 class Settings(Section, frozen=True):
     processing_delay: PositiveDuration = SECOND
     custody_signal_delay: Duration = 2 * MINUTE
-    max_bundle_size: Size = 1_000_000  # payload bytes per fragment
+    max_bundle_size: Size | None = None  # payload bytes per fragment
     loss_model: Annotated[str, Meta(extra={"unit": "loss model"})] = "poisson"
     routing: RoutingSettings = RoutingSettings()
     timers: TimerSettings = TimerSettings()
