@@ -31,13 +31,21 @@ _DELAY_TOLERANCE_DIVISOR: Final = 100
 
 
 def find_contacts(table: ContactTable, link: IntArray, start: IntArray, end: IntArray) -> Selection:
-    """Return the row in which each interval ends, if adjacent rows cover the whole interval."""
+    """Return the row in which each interval ends, if adjacent rows cover the whole interval.
+
+    `window_start` is exact, or not later than any `start` less its acquisition time.
+    """
     used_links = np.bincount(link).nonzero()[0]
     first_rows = table.offsets.take(used_links)
     link_ranks, rows = expand_ranges(first_rows, table.offsets.take(used_links + 1) - first_rows)
+    # A section of a long run overlaps few of its links' rows.
+    times = table.acquisition_time
+    earliest = start.min(initial=NEVER) - (0 if times is None else times.take(rows).max(initial=0))
+    is_near = table.end.take(rows) >= earliest
+    is_near &= table.start.take(rows) <= np.maximum(start, end).max(initial=0)
+    link_ranks, rows = link_ranks[is_near], rows[is_near]
     contacts = Table(start=table.start, end=table.end, rate=table.rate, delay=table.delay)[rows]
     contacts.set_columns(row=rows, is_lossy=(table.loss.take(rows) > 0).astype(np.int64))
-    times = table.acquisition_time
     contacts.set_columns(acquisition_time=0 * rows if times is None else times.take(rows))
     is_window_start = np.ones(len(rows), bool)
     is_window_start[1:] = contacts.start[1:] != contacts.end[:-1]
