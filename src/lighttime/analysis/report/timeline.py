@@ -53,6 +53,14 @@ def _list_windows(table: ContactTable, link: int, end: int, max_count: int) -> I
     return np.delete(bounds.ravel(), np.append(2 * closed + 1, 2 * closed + 2)).reshape(-1, 2)
 
 
+def _select_outages(outages: ContactTable, link: int, end: int, max_count: int) -> IntArray:
+    """Return the ascending rows of the `max_count` longest outages of `link` before `end`."""
+    rows = np.arange(*outages.offsets[link : link + 2])
+    rows = rows[outages.start[rows] < end]
+    order = (outages.start[rows] - outages.end[rows]).argsort(kind="stable")
+    return np.sort(rows[order[:max_count]])
+
+
 def _choose_edges(windows: IntArray, outages: IntArray, bin_count: int) -> IntArray:
     """Divide the time inside `windows` into `bin_count` bins, and cut them at all bounds."""
     elapsed = np.append(0, np.diff(windows).cumsum())
@@ -130,12 +138,13 @@ def _build_usage_traces(
     return [{"x": x, "showlegend": False, **style, **trace} for trace in (baseline, *areas)]
 
 
-def _build_outage_markers(run: FinishedRun, links: list[int], scale: TimeScale) -> JsonObject:
+def _build_outage_markers(
+    run: FinishedRun, links: list[int], outage_rows: list[IntArray], scale: TimeScale
+) -> JsonObject:
     """Return a marker with details for each outage, which may be narrower than a pixel."""
     outages, kinds = run.outages, list_outage_kinds(run)
     entries, downtimes = [], list_downtimes(run)
-    for row, link in enumerate(links):
-        indexes = range(*outages.offsets[link : link + 2])[: _MAX_WINDOW_COUNT // len(links)]
+    for row, (link, indexes) in enumerate(zip(links, outage_rows, strict=True)):
         label = escape_label(run.format_link(link))
         entries += [
             (row, outages.start[index], outages.end[index], f"{label}: contact {kinds[index]}")
@@ -161,11 +170,11 @@ def _build_outage_markers(run: FinishedRun, links: list[int], scale: TimeScale) 
 
 
 def build_timeline(run: FinishedRun, links: list[int], scale: TimeScale) -> Chart:
-    end = scale.end
-    windows, outages = (
-        [_list_windows(table, link, end, _MAX_WINDOW_COUNT // len(links)) for link in links]
-        for table in (run.passes, run.outages)
-    )
+    end, max_count = scale.end, _MAX_WINDOW_COUNT // len(links)
+    windows = [_list_windows(run.passes, link, end, max_count) for link in links]
+    outage_rows = [_select_outages(run.outages, link, end, max_count) for link in links]
+    outage_bounds = np.column_stack([run.outages.start, run.outages.end.clip(max=end)])
+    outages = [outage_bounds[rows] for rows in outage_rows]
     bin_count = min(_MAX_BINS_PER_ROW, _MAX_BIN_COUNT // len(links))
     data = [_build_rectangles("planned contact, idle", GRAY, windows, scale)]
     for name, color, _ in _USES:
@@ -186,7 +195,7 @@ def build_timeline(run: FinishedRun, links: list[int], scale: TimeScale) -> Char
         downtimes.append(np.array(bounds, np.int64).reshape(-1, 2).clip(max=end))
     data.append(_build_rectangles("planned contact, down", f"{RED}d9", outages, scale))
     data.append(_build_rectangles("node down", "#1c2733b3", downtimes, scale))
-    data.append(_build_outage_markers(run, links, scale))
+    data.append(_build_outage_markers(run, links, outage_rows, scale))
 
     row_height = min(44, max(15, 300 // len(links)))
     rows = build_row_axis([run.format_link(link) for link in links]) | {"tickfont": {"size": 11}}
@@ -197,6 +206,11 @@ def build_timeline(run: FinishedRun, links: list[int], scale: TimeScale) -> Char
         f"is drawn as {_MIN_VISIBLE_FRACTION:.0%}. A triangle marks an outage; point at it for "
         "details. Drag to zoom all time charts, and double-click to reset."
     )
+    if max(map(len, windows + outages)) == max_count:
+        caption += (
+            f" A row has at most {max_count:,} bars and outages: it joins passes across the "
+            "shortest gaps, and omits the shortest outages."
+        )
     if len(links) < len(run.summary.links):
         caption += (
             f" Showing {len(links)} of {len(run.summary.links):,} links: those of any node that a "
