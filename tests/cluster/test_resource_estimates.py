@@ -47,7 +47,7 @@ MANY_WEEKS = 300, 2000, 30, 1e6, 3600, 3000, 25_920
         (MANY_FILES, "real", "in_process_memory_bytes", 1042),
         (MANY_WEEKS, "virtual", "expected_disk_bytes", 1098),
         (MANY_WEEKS, "virtual", "expected_memory_bytes", 1739),
-        (MANY_WEEKS, "virtual", "in_process_memory_bytes", 6946),
+        (MANY_WEEKS, "virtual", "in_process_memory_bytes", 1810),
     ],
 )
 def test_estimate_is_within_a_factor_of_the_measured_peak(

@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 
 from lighttime.analysis.formatting import format_percent
 from lighttime.analysis.report.page import Chart, JsonObject, TimeAxis
-from lighttime.plan.constants import HOUR, MILLISECOND, MINUTE, SECOND
+from lighttime.plan.constants import DAY, HOUR, MILLISECOND, MINUTE, SECOND
 from lighttime.plan.model import Plan
 
 BLUE: Final = "#2470b3"
@@ -87,13 +87,14 @@ class TimeScale:
 
     def __init__(self, end: float) -> None:
         self.end = max(round(end), 1)
-        units = ((HOUR, "h"), (MINUTE, "min"))
+        units = ((30, DAY, "d"), (3, HOUR, "h"), (3, MINUTE, "min"))
         self.unit_duration, self.unit = next(
-            (unit for unit in units if end >= 3 * unit[0]), (SECOND, "s")
+            ((size, name) for min_count, size, name in units if end >= min_count * size),
+            (SECOND, "s"),
         )
 
     def convert_times(self, times: ArrayLike) -> list[float]:
-        return round_values(np.asarray(times) / self.unit_duration, 4)
+        return round_values(np.asarray(times) / self.unit_duration, 4 + (self.unit == "d"))
 
     def build_time_axis(self, plans: Sequence[Plan]) -> TimeAxis:
         """Return an axis that shows UTC if all `plans` have the same epoch."""

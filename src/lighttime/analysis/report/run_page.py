@@ -2,6 +2,7 @@
 
 import shlex
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import Final
 
@@ -217,22 +218,25 @@ def build_run_page(
     diagnoses = [finding.diagnosis for finding in findings]
     full_nodes = {item.node for item in diagnoses if item.failure in STORAGE_FAILURES}
     offered_plan = replace(plan, flows=_list_offered_flows(run)) if summary.is_stopped else plan
-    with track_stage("bounding the capacity"):
-        capacity = assess_capacity(offered_plan, run.run_config.actual, run.run_config.settings)
+    scale, run_config = TimeScale(compute_axis_end(run)), run.run_config
+    with ThreadPoolExecutor(1) as executor:  # Polars and NumPy release the GIL
+        bound = executor.submit(
+            assess_capacity, offered_plan, run_config.actual, run_config.settings
+        )
+        with track_stage("drawing the charts", _LEDGER_PASS_COUNT) as stage:
+            activity = LinkActivity(run)
+            stage.advance()
+            time_charts = list_storage_charts(run, full_nodes, scale)
+            stage.advance()
+            if links := _select_timeline_links(run, findings):
+                time_charts.append(build_timeline(run, links, scale))
+            stage.advance()
+            outage_table = tabulate_outages(run)
+        with track_stage("bounding the capacity"):
+            capacity = bound.result()
     scope = " until the stop, on the whole plan's contacts" * summary.is_stopped
-    caption = f"Capacity bound of the flows{scope}: {capacity.describe_bound()}."
-    scale = TimeScale(compute_axis_end(run))
-    caption = caption if plan.flows else ""
-    with track_stage("drawing the charts", _LEDGER_PASS_COUNT) as stage:
-        activity = LinkActivity(run)
-        stage.advance()
-        time_charts = [build_delivery_chart(run, scale, capacity.actual_bytes, caption)]
-        time_charts += list_storage_charts(run, full_nodes, scale)
-        stage.advance()
-        if links := _select_timeline_links(run, findings):
-            time_charts.append(build_timeline(run, links, scale))
-        stage.advance()
-        outage_table = tabulate_outages(run)
+    caption = f"Capacity bound of the flows{scope}: {capacity.describe_bound()}." * bool(plan.flows)
+    time_charts.insert(0, build_delivery_chart(run, scale, capacity.actual_bytes, caption))
     network = build_network_view(run, activity, {item.node for item in diagnoses} - {-1}, scale)
 
     links = _select_airtime_links(summary)

@@ -38,7 +38,9 @@ _USES: Final = (
 # Limits for the whole chart, which its rows share equally.
 _MAX_BIN_COUNT: Final = 30_000
 _MAX_WINDOW_COUNT: Final = 6_000
+_MAX_OUTAGE_COUNT: Final = 600  # more markers would hide the bars
 _MAX_BINS_PER_ROW: Final = 1500
+_SHARE_DIGIT_COUNT: Final = 6  # fewer than interpolation keeps
 _BAR_SIZE: Final = 0.8  # of the row height
 _MIN_VISIBLE_FRACTION: Final = 0.06
 
@@ -94,7 +96,7 @@ def _build_rectangles(
 
 
 def _measure_links(run: FinishedRun, edges: dict[int, IntArray]) -> dict[int, FloatArray]:
-    """Return the utilization by use and interval, for each link of `edges` that has a burst."""
+    """Return the busy share of the planned time by use and interval, for each link with a burst."""
     fractions: dict[int, FloatArray] = {}
     senders = np.unique(run.plan.link_source[list(edges)]).tolist()
     for scan in run.scan_parts(schema.TRANSMIT, senders):
@@ -104,6 +106,11 @@ def _measure_links(run: FinishedRun, edges: dict[int, IntArray]) -> dict[int, Fl
             uses = (bursts[np.isin(bursts.use, values)] for *_, values in _USES)
             part = np.array([measure_utilization(use, edges[link]) for use in uses])
             fractions[link] = fractions.get(link, 0) + part
+    for link, values in fractions.items():
+        rows = slice(*run.passes.offsets[link : link + 2])
+        passes = Table(start=run.passes.start[rows], end=run.passes.end[rows])
+        shares = measure_utilization(passes, edges[link]).round(_SHARE_DIGIT_COUNT)
+        np.divide(values, np.maximum(shares, values.sum(axis=0)), out=values, where=shares > 0)
     return fractions
 
 
@@ -171,8 +178,11 @@ def _build_outage_markers(
 
 def build_timeline(run: FinishedRun, links: list[int], scale: TimeScale) -> Chart:
     end, max_count = scale.end, _MAX_WINDOW_COUNT // len(links)
+    outage_count = _MAX_OUTAGE_COUNT // max(
+        1, int(np.count_nonzero(np.diff(run.outages.offsets)[links]))
+    )
     windows = [_list_windows(run.passes, link, end, max_count) for link in links]
-    outage_rows = [_select_outages(run.outages, link, end, max_count) for link in links]
+    outage_rows = [_select_outages(run.outages, link, end, outage_count) for link in links]
     outage_bounds = np.column_stack([run.outages.start, run.outages.end.clip(max=end)])
     outages = [outage_bounds[rows] for rows in outage_rows]
     bin_count = min(_MAX_BINS_PER_ROW, _MAX_BIN_COUNT // len(links))
@@ -206,11 +216,10 @@ def build_timeline(run: FinishedRun, links: list[int], scale: TimeScale) -> Char
         f"is drawn as {_MIN_VISIBLE_FRACTION:.0%}. A triangle marks an outage; point at it for "
         "details. Drag to zoom all time charts, and double-click to reset."
     )
-    if max(map(len, windows + outages)) == max_count:
-        caption += (
-            f" A row has at most {max_count:,} bars and outages: it joins passes across the "
-            "shortest gaps, and omits the shortest outages."
-        )
+    if max(map(len, windows)) == max_count:
+        caption += " Bars join passes across short gaps, which do not count as idle time."
+    if max(map(len, outages)) == outage_count:
+        caption += f" A row has its {outage_count:,} longest outages; the outage table has all."
     if len(links) < len(run.summary.links):
         caption += (
             f" Showing {len(links)} of {len(run.summary.links):,} links: those of any node that a "

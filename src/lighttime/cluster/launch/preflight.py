@@ -68,7 +68,6 @@ _AUDIT_WORKER_MEMORY: Final = 120_000_000
 _MAX_BUSY_WORKER_COUNT: Final = 10
 _EXTRA_WORKER_MEMORY: Final = 25_000_000
 _IN_PROCESS_NODE_MEMORY: Final = 500_000
-_IN_PROCESS_RECORD_MEMORY: Final = 160
 _IN_PROCESS_SPARE_MEMORY: Final = 120_000_000  # per node: released and growing payload space
 # The memory and disk per fragment that waits at its source, and per distinct header of those.
 _FRAGMENT_COSTS: Final = (500, 150)
@@ -256,8 +255,7 @@ class ResourceModel:
         audit_memory = worker_memory or _RECORD_AUDIT_MEMORY * records * count
         # Node processes end before the audit, whereas the in-process driver keeps its heap.
         memory = base_memory + max(replay_memory + state_memory, audit_memory)
-        heap_size = (_IN_PROCESS_NODE_MEMORY + _IN_PROCESS_RECORD_MEMORY * records) * count
-        heap_size += state_memory + stored_size
+        heap_size = _IN_PROCESS_NODE_MEMORY * count + state_memory + stored_size
 
         backlog = self._backlogs[nodes].sum(axis=0).max()
         payload_size = max(backlog, min(file_size, max_file_size))
@@ -272,7 +270,7 @@ class ResourceModel:
             min_memory_bytes=_MIN_NODE_MEMORY * count + _MIN_MIRROR_MEMORY * session_count,
             expected_memory_bytes=int(memory),
             in_process_memory_bytes=int(
-                base_memory + _SUPERVISOR_MEMORY + heap_size + worker_memory
+                base_memory + _SUPERVISOR_MEMORY + heap_size + audit_memory
             ),
             min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
             expected_disk_bytes=int(disk),
