@@ -1,8 +1,7 @@
 """Divides the submissions of a long run into windows whose records fit in memory."""
 
 from collections.abc import Iterable, Iterator
-from itertools import groupby
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import polars as pl
 
@@ -11,6 +10,7 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import NEVER
 
 WINDOW_SUBMISSION_COUNT = 1 << 20
+_GROUP_FACTOR: Final = 2  # a group of flows is larger, because it takes a scan of the whole ledger
 
 
 class Window(NamedTuple):
@@ -53,29 +53,42 @@ def _measure_windows(run: FinishedRun, streams: list[int], kind: int) -> pl.Data
     ).with_columns(pl.col("count") * (kind == schema.DELIVER))
 
 
+def _count_submissions(run: FinishedRun, streams: list[int]) -> dict[int, int]:
+    """Return the counts of the planned flows among `streams`, or none if one window suffices."""
+    if not (streams and run.summary.has_passed and any(map(run.ledger.is_large, run.ledger.nodes))):
+        return {}
+    flows, end = run.plan.flows, run.plan.end
+    return {item: flows[item].count_submissions(end) for item in streams if item < len(flows)}
+
+
 def list_windows(
     run: FinishedRun, streams: Iterable[int], kinds: Iterable[int]
 ) -> Iterator[Window]:
-    """Yield windows that cover `streams` in order. Only long flows of large ledgers are split."""
-    streams, plan, size = sorted(streams), run.plan, WINDOW_SUBMISSION_COUNT
-    counts = {}
-    if streams and run.summary.has_passed and any(map(run.ledger.is_large, run.ledger.nodes)):
-        flows = {stream: plan.flows[stream] for stream in streams if stream < len(plan.flows)}
-        counts = {stream: flow.count_submissions(plan.end) for stream, flow in flows.items()}
-        counts = {stream: count for stream, count in counts.items() if count > size}
-    totals = {}
-    if counts:
-        frame = pl.concat(_measure_windows(run, list(counts), kind) for kind in kinds)
+    """Yield windows that cover `streams` in order: parts of long flows, and groups of others."""
+    streams, size = sorted(streams), WINDOW_SUBMISSION_COUNT
+    counts, totals = _count_submissions(run, streams), {}
+    if long_streams := [stream for stream, count in counts.items() if count > size]:
+        frame = pl.concat(_measure_windows(run, long_streams, kind) for kind in kinds)
         frame = frame.group_by("stream", "index").agg(
             pl.col("first_time").min(), pl.col("last_time").max(), pl.col("count").sum()
         )
         totals = {(stream, index): values for stream, index, *values in frame.iter_rows()}
-    for is_long, group in groupby(streams, counts.__contains__):
-        if not is_long:
-            yield Window(list(group))
+    group: list[int] = []
+    group_size = 0
+    for stream in streams:
+        count = counts.get(stream, 0)
+        if group and (count > size or group_size + count > _GROUP_FACTOR * size):
+            yield Window(group)
+            group, group_size = [], 0
+        if count <= size:
+            group.append(stream)
+            group_size += count
             continue
-        for stream in group:
-            for start in range(0, counts[stream], size):
-                end = min(counts[stream], start + size)
-                first_time, last_time, count = totals.get((stream, start // size), (0, 0, 0))
-                yield Window([stream], start, end, first_time, last_time, count == end - start)
+        for start in range(0, count, size):
+            end = min(count, start + size)
+            first_time, last_time, delivered_count = totals.get((stream, start // size), (0, 0, 0))
+            yield Window(
+                [stream], start, end, first_time, last_time, delivered_count == end - start
+            )
+    if group:
+        yield Window(group)
