@@ -19,7 +19,7 @@ load averages of 15 to 60, where the same day took 1.2 to 3 CPU seconds. Counts 
 | Disk per plan day | Frame logs 3.9 MB, stores 12 MB, exported ledger 4.8 MB |
 
 The profile of an ordinary day is flat: no function of the package takes 2%. The count of blocks is
-what can change. Of 19,000 a day, over half carried one bundle.
+what can change. There were 19,000 a day, and the median bulk block on a space link had one bundle.
 
 ## Fewer blocks
 
@@ -54,10 +54,10 @@ On Halcyon and seven other families, no p50, p90 or p99 rose by more than 0.01%,
 
 ## The conjunction
 
-A rover planned 330 times a day, with 33 searches each, over up to 800 booked windows. Growth of the
+The rovers planned 330 times a day, with 33 searches each, and 55 more booked windows every day. Growth of the
 backlog caused most plans, although no route could arrive for two weeks. A plan now settles for
 1/4,096 of the time to its earliest arrival per search, if that exceeds 20 s. The 13 days of one
-conjunction took 17 instead of 26 CPU s.
+conjunction took 18 instead of 29 CPU s.
 
 Cost tables, which plans of under 32 nodes do not get, made those days 20% slower. `_encode_restrictions`
 and `find_idle_time` were left alone: together they were about a third of the routing, which would now
@@ -65,7 +65,7 @@ be about 1% of a campaign.
 
 ## Together
 
-39 days with the conjunction, in-process; old and new ran at the same time.
+39 days with the conjunction, in-process; one run each, and the first and last variants ran at the same time.
 
 | Seed | Events per day: before, with the above, and with derived block sizes | CPU seconds per day |
 |---|---|---|
@@ -76,9 +76,10 @@ be about 1% of a campaign.
 ## What binds
 
 An ordinary day still has about 100,000 events, for 11,000 blocks, at 12 to 14 µs each: 1.2 to 1.45 s
-in-process, or 950 to 1,100 s for a campaign. 100 trials in an hour on 32 cores allow 900 s. On processes, the 3,400
-daily blocks of the ground links take about four dependent steps each; at 60 µs per step, that is 640 s.
-Nodes already poll when each has a core. Both targets thus need another factor of 1.2 to 1.7.
+in-process, or 950 to 1,100 s for a campaign. 100 trials in an hour on 32 cores allow 900 s. On processes, the 3,300
+daily blocks of the ground links take an estimated four dependent steps each. At 60 µs per step, that is
+620 s without the events themselves. Nodes already poll when each has a core, so the steps were not
+changed. Neither target was timed at full size, and these figures miss both.
 
 Fewer blocks cost latency. With `ltp.block_size = 32 MB` and `ltp.aggregation_time = 4 min`, seed 11 has
 27,800 events a day instead of 48,000, and the p10 of normal latency rises 42%. What remains without
