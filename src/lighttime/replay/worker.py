@@ -2,17 +2,17 @@
 
 import gc
 import math
-import multiprocessing
 import os
-import signal
-import threading
+import time
 import traceback
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial, reduce
-from typing import Final, Protocol
+from typing import Final
 
 import msgspec
 
+from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.simulation import ReplayLimits, TrialResult, measure_replay
@@ -21,6 +21,7 @@ from lighttime.scenario.changes import Change, change_scenario, change_settings
 from lighttime.scenario.run_config import RunConfig
 
 MIN_COLLECTED_SECONDS: Final = 0.5  # a shorter trial leaves its garbage to automatic collection
+INPUT_ERROR_PREFIX: Final = "InputError: "  # of the error of a trial that `run` would refuse
 
 
 class Trial(msgspec.Struct, frozen=True):
@@ -38,13 +39,8 @@ class Trial(msgspec.Struct, frozen=True):
         return math.prod(change.load for change in changes if change)
 
 
-class TrialDriver(Protocol):
-    """Replaces the in-process driver."""
-
-    def run_trial(self, run_config: RunConfig, limits: ReplayLimits) -> TrialResult: ...
-
-    def stop_at_misses(self) -> "TrialDriver":
-        """Return a driver whose trials end after their first misses."""
+# Replaces `measure_replay`.
+TrialDriver = Callable[[RunConfig, ReplayLimits], TrialResult]
 
 
 def list_trials(
@@ -64,16 +60,7 @@ def list_trials(
 
 
 def initialize_worker() -> None:
-    """Make this process leave interrupts to its parent, and exit when the parent does."""
-
-    def exit_with_parent() -> None:
-        if parent := multiprocessing.parent_process():
-            parent.join()
-            os._exit(1)
-
     os.nice(5)  # a confirming run beside the trials is bound by its wake-up latency
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=exit_with_parent, daemon=True).start()
     gc.freeze()
 
 
@@ -93,13 +80,23 @@ def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:
 
 
 def run_trial(
-    model: SampleModel, trial: Trial, driver: TrialDriver | None, limits: ReplayLimits
+    model: SampleModel,
+    trial: Trial,
+    driver: TrialDriver | None,
+    limits: ReplayLimits,
+    on_progress: Callable[[float], object] = lambda _: None,
 ) -> TrialResult:
-    """Replay `trial` in this process, or on `driver`."""
-    measure_in_process = partial(measure_replay, records_deliveries=trial.records_deliveries)
-    measure_trial = driver.run_trial if driver else measure_in_process
+    """Replay `trial` in-process, or on `driver`. `limits.seconds` includes the preparation."""
+    end_time = time.monotonic() + limits.seconds
+    measure_trial = driver or partial(
+        measure_replay, records_deliveries=trial.records_deliveries, on_progress=on_progress
+    )
     try:
-        result = measure_trial(build_trial_config(model, trial), limits)
+        run_config = build_trial_config(model, trial)
+        seconds = max(0, end_time - time.monotonic())
+        result = measure_trial(run_config, msgspec.structs.replace(limits, seconds=seconds))
+    except InputError as error:
+        return TrialResult(error=INPUT_ERROR_PREFIX + "; ".join(error.problems))
     except Exception:
         return TrialResult(error=traceback.format_exc())
     if result.seconds > MIN_COLLECTED_SECONDS:
