@@ -124,7 +124,7 @@ def _discount_unrepaired_airtime(
     is_continued &= np.roll(windows[START], -1) - windows[END] <= _MAX_TRACK_GAP * round_trips
     limits = np.where(is_continued, NEVER, windows[END] - round_trips)[graph.window]
     shares = ((graph.end - limits) / (graph.end - graph.start).clip(1)).clip(0, 1)
-    bundle_size = min(max(flow.max_size for flow in plan.flows), settings.max_bundle_size)
+    bundle_size = min(max(flow.max_size for flow in plan.flows), get_base_bundle_size(settings))
     losses = plan.contacts.loss[windows[FIRST_ROW]][graph.window] * (graph.window != STORAGE_ARC)
     intact_shares = (1 - losses) ** (bundle_size / REFERENCE_SEGMENT_SIZE)
     factors = 1 - shares * (1 - intact_shares)
