@@ -60,7 +60,13 @@ Eviction was not switched off: opposing files deadlock without it. **The goal of
 
 ## New seeds
 
-FINAL
+| Seeds 2000 to 2035: mean (worst) | Before | After | Target |
+|---|---|---|---|
+| Without outages | 94.8% (73.3) | 96.5% (84.0) | 97% (90) |
+| With outages | 87.9% (62.4) | 91.1% (72.1) | 92% (80) |
+
+**Both targets are missed.** Six of these plans chose the two rows on further copies and on blocks without a report; before those, the figures were
+96.4% (82.9) and 90.9% (69.7), with 43 of 72 runs over a point better and none a point worse. All precede the derived bundle and block sizes.
 
 The bound knows all outages, divides products, and repairs losses in no time. The program's own optimum, without the last round trips, is 91% to 94% of it on
 three of the worst plans without outages, so 90% on each would need nearly perfect execution. What remains there:

@@ -69,7 +69,10 @@ def test_block_is_repaired_if_the_planned_loss_explains_its_gap(loss, size, sett
         for storage_size in (1_000_000, 10**9)
     ]
     assert runs[0].sum_field(schema.DELIVER) >= 0.95 * runs[1].sum_field(schema.DELIVER) > 0
-    assert len(runs[0].select_records(schema.CANCEL)) == len(runs[1].select_records(schema.CANCEL))
+    # Reports reach their retry limit by chance once the contact has ended.
+    for record in runs[0].select_records(schema.CANCEL):
+        assert record.time > 4000 * 10**9
+        assert record.reason != schema.CANCELLED_NO_STORAGE
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/cancelled-blocks-wait-for-full-relay.md")
