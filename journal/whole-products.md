@@ -29,7 +29,9 @@ Seeds 1000 to 1035 were used for development, mostly the worst of them.
 | Quotas leave three round trips before each expiry | 12 with | +0.4 | No: a small relay behind a long link forwarded 116 bundles instead of over 250 |
 
 The selection runs only for a class of fragments whose plan needs several routes or leaves bundles. It holds nothing unless an upper bound proves
-an overload, so feasible plans keep their behavior. It is repeated per 1/64 of the backlog; 1/200 gained nothing.
+an overload, so feasible plans keep their behavior. It is repeated per 1/32 of the backlog; 1/64 and 1/200 gained nothing.
+In interpreted profiles, it takes 1.5% of a replay of the `products` workload and nothing of Halcyon's; the checks for copies take 0.2%. Compiled, with 1/64, on a loaded machine,
+an overloaded relay plan took 4.9 to 6.4 CPU s instead of 4.0 to 4.8, `products` 1.9 to 2.3 instead of 1.7 to 1.9, and 60 nodes of `solar-system` 17 to 18 instead of 16 to 18.
 
 **Wrong guesses.**
 
@@ -62,11 +64,11 @@ Eviction was not switched off: opposing files deadlock without it. **The goal of
 
 | Seeds 2000 to 2035: mean (worst) | Before | After | Target |
 |---|---|---|---|
-| Without outages | 94.8% (73.3) | 96.5% (84.0) | 97% (90) |
-| With outages | 87.9% (62.4) | 91.1% (72.1) | 92% (80) |
+| Without outages | 94.8% (73.3) | 96.5% (83.9) | 97% (90) |
+| With outages | 87.9% (62.4) | 91.1% (71.4) | 92% (80) |
 
 **Both targets are missed.** Six of these plans chose the two rows on further copies and on blocks without a report; before those, the figures were
-96.4% (82.9) and 90.9% (69.7), with 43 of 72 runs over a point better and none a point worse. All precede the derived bundle and block sizes.
+96.4% (82.9) and 90.9% (69.7), with 43 of 72 runs over a point better and none a point worse.
 
 The bound knows all outages, divides products, and repairs losses in no time. The program's own optimum, without the last round trips, is 91% to 94% of it on
 three of the worst plans without outages, so 90% on each would need nearly perfect execution. What remains there:

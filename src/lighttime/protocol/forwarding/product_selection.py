@@ -11,7 +11,7 @@ from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
 
 # The selection is repeated when 1/n of its bytes can have left, so each range is examined n times.
-_SELECTIONS_PER_BACKLOG: Final = 64
+_SELECTIONS_PER_BACKLOG: Final = 32
 
 
 class _Product:
