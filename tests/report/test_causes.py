@@ -21,6 +21,8 @@ from tests.support.small_networks import make_random_run_config
 LINK = both_ways("a", "b", 0, 3000)
 LATE_LINK = both_ways("a", "b", 1000, 3000)
 
+WITHOUT_COPIES = ["routing.algorithm=sabr"]  # `balanced` repeats blocks that it cannot repair
+
 
 def assert_leading_cause(run, title, text):
     finding = list_findings(run, 3)[0]
@@ -120,7 +122,7 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
             "loses up to 20% of its segments",
             both_ways("a", "b", 0, 100, 1e6, 300, 0.2),
             {"size": 100_000},
-            {"end": 3000},
+            {"end": 3000, "settings": WITHOUT_COPIES},
         ),
         (
             "Insufficient contact capacity on a->b (jointly with: Segment loss on a->b)",
@@ -178,7 +180,8 @@ def test_late_repair_is_attributed_to_segment_loss(tmp_path, first_contact_end):
     second, _ = both_ways("a", "b", 550, 3000, 1e6, 300, 0.2)
     _, reverse = both_ways("a", "b", 0, 3000, 1e6, 300)
     flow = make_flow("a", "b", count=3, size=100_000, lifetime=890)
-    run = create_run(tmp_path, make_run_config([first, second, reverse], [flow]))
+    run_config = make_run_config([first, second, reverse], [flow], settings=WITHOUT_COPIES)
+    run = create_run(tmp_path, run_config)
     assert_leading_cause(run, "Segment loss on a->b", "which took 10.1 min")
 
 
@@ -214,7 +217,8 @@ def test_planned_wait_behind_a_backlog_is_not_a_short_contact(tmp_path):
     contacts = [both_ways("a", "b", start, start + 100, 1e5, 300, 0.1)[0] for start in (50, 500)]
     contacts += both_ways("a", "b", 3000, 4000, 1e5, 300)
     flow = make_flow("a", "b", count=16, size=100_000, lifetime=2000)
-    run = create_run(tmp_path, make_run_config(contacts, [flow], payload_mode="virtual"))
+    run_config = make_run_config(contacts, [flow], payload_mode="virtual", settings=WITHOUT_COPIES)
+    run = create_run(tmp_path, run_config)
     assert [finding.advice.title for finding in list_findings(run, 3)] == ["Segment loss on a->b"]
 
 
