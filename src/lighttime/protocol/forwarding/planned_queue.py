@@ -13,7 +13,12 @@ from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQ
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import Allocation, ClassPlan
-from lighttime.protocol.routing.interface import BASIS_CHEAPEST, BASIS_VISITED
+from lighttime.protocol.routing.interface import (
+    BASIS_CHEAPEST,
+    BASIS_QUOTA,
+    BASIS_SPARE,
+    BASIS_VISITED,
+)
 from lighttime.protocol.routing.route import Route, Volume
 from lighttime.protocol.routing.route_finder import MIN_SLACK_HOPS, RouteFinder
 from lighttime.protocol.timers import Scheduler, Timer
@@ -328,10 +333,11 @@ class RouteAssignment(Assignment):
         if self.hop.peer != queue.peer:
             reason = QUEUED_ADDITIONAL_HOP if queue.priority == EXPEDITED else QUEUED_RETRY
             record_queueing(bundle_range, self.hop.peer, self.arrival, self.encode_reason(reason))
+        bundle_range.has_fallback = 0 <= allocation.fallback_arrival <= bundle_range.queue_key
         bundle_range.move_to(None)
         self.size -= size
         if self.size <= 0 or (2 * self.size < bundle_range.encoded_size and queue.size > self.size):
-            self.size = 0
+            self.size = self._measure_next_fragment(bundle_range)
         allocation.size = self.size
         allocation.sent_size += size
         if allocation.quota is not None:
@@ -340,6 +346,21 @@ class RouteAssignment(Assignment):
             self.cancel()
             if queue.size:
                 self._end_assignment(now)
+
+    def _measure_next_fragment(self, sent: BundleRange) -> int:
+        """Return the size of a waiting fragment of the submission of `sent`, or 0.
+
+        On a contended plan, it exceeds the allocation: an overloaded relay then has all of it.
+        """
+        holding = sent.holding
+        if not holding.is_fragment or sent.is_speculative or holding.priority == EXPEDITED:
+            return 0
+        if self.basis not in (BASIS_QUOTA, BASIS_SPARE) and not self.allocation.is_excess:
+            return 0
+        found = self._queue.find_range(sent.queue_key)
+        if found is None or found.first != sent.first or found.holding.stream != holding.stream:
+            return 0
+        return found.encoded_size
 
     def _end_assignment(self, now: int) -> None:
         """Request another plan if this leaves bundles, or a link that they need, without work."""
