@@ -160,10 +160,7 @@ def compare_options(
     parameters: WhatIfOptions | None = None,
     observer: Observer | None = None,
 ) -> WhatIfResult:
-    """Do what `lighttime whatif` does. `options` is a file, or a mapping of keys for each option.
-
-    Trials run in new processes, so a calling script needs an `if __name__ == "__main__"` guard.
-    """
+    """Do what `lighttime whatif` does. `options` is a file, or a mapping for each option."""
     parameters, observer = parameters or WhatIfOptions(), observer or Observer()
     if not isinstance(scenario, Scenario):
         scenario = load_scenario_or_run(scenario)
