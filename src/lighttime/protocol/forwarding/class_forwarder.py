@@ -212,6 +212,8 @@ class ClassForwarder(Forwarder):
         ranges = self._deferred.list_ranges() + self._schedule.late.list_ranges()
         for queue in self._queues.values():
             ranges += queue.list_ranges()
+        for selection in self._selections.values():
+            ranges += selection.held.list_ranges()
         for bundle_range in ranges:
             self.submit_range(bundle_range, QUEUED_RETRY)
         return super().withdraw_ranges()
