@@ -260,3 +260,18 @@ def test_parallel_link_is_refused_after_plan_time_0():
     assert len(changed.plan.find_links(0, 1)) == 2
     with pytest.raises(InputError, match="a parallel link cannot be added"):
         change_scenario(base, Change("", time=SECOND, new_contacts=contacts))
+
+
+@pytest.mark.parametrize(("before", "after"), [("balanced", "sabr"), ("cgr", "balanced")])
+def test_next_router_gets_the_products_that_the_first_could_not_send(before, after):
+    contacts = [*both_ways("a", "b", 100, 150), *both_ways("a", "b", 1000, 1050)]
+    flows = [make_flow("a", "b", count=10, size=4_000_000)]
+    settings = [f"routing.algorithm={before}", "max_bundle_size=500 kB"]
+    base = make_scenario(contacts, flows, settings=settings, end=3000)
+    added = [
+        NewContact(*ends, 0, 2000 * SECOND, 2900 * SECOND, 10**6, SECOND)
+        for ends in [(0, 1), (1, 0)]
+    ]
+    change = Change("", (f"routing.algorithm={after}",), time=120 * SECOND, new_contacts=(*added,))
+    summary = audit_ledgers(*replay_scenario(change_scenario(base, change), 1))
+    assert summary.has_passed and summary.is_fully_delivered
