@@ -24,6 +24,13 @@ A plan update alone does not hide a change. Each of these reads the whole plan b
 | The antenna allocation, which uses a pass's least and greatest delay | Signals that arrive before the branch keep their allocation. Found by 1 of 200 random networks, in which a contact added at 730 s moved a pass's start at 281 s by 64 µs. |
 | LTP, which treats a hop with parallel links differently, even if one has no contact yet | A parallel link cannot be added after plan time 0. |
 
+Input buffers are counted on the unchanged plan, so an added link with a short delay uses a buffer of up to
+64 kB that its receiver's budget does not reserve.
+
+Beyond the seeded tests, the past's ledger was equal and the audit passed for changes of every kind on 200
+random networks (after the antenna fix), 254 cases of the fault simulation's generators, and ten benchmark
+plans rebuilt from their runs.
+
 A wrong guess: that a crash at the branch must be delayed too, because it shortens a frame in flight.
 That changes only a `RECEIVE` record, which depends on batching and is in no digest.
 
@@ -32,6 +39,8 @@ That changes only a `RECEIVE` record, which depends on batching and is in no dig
 Restarting each node with the new settings would permit all of them, but would charge the option up to a
 round trip of airtime per link (`plan-updates.md`). Nodes instead replace their hop parameters and, for
 another router, their forwarder; open sessions continue. Storage, lifetimes and formats are refused by name.
+The old forwarder must give up every list that it owns: the products held under overload were missed at
+first, and never left their node.
 
 A bundle's priority is in its header and in the audit's evidence, so a rule applies only to products that
 are created after the branch. A flow keeps its index and its earlier sequence numbers, and the
@@ -62,3 +71,13 @@ CPU seconds per trial of the Halcyon week, compiled, on a loaded machine, single
 100 trials are four rounds on 32 cores, so the replay binds: about 29 s at 7 s each. An option that
 congests the network costs three times as much, in the planner and the replay. Only forking at the
 branch can go below that.
+
+After the trials, the 678,000 products of 100 samples took 7.7 s to evaluate and write on one core. Costs
+from the missed rows alone, and threads over samples and files, made that 2.9 to 3.9 s at a load average of 45.
+`products.csv` has 326 MB there.
+
+## A finding
+
+On the notebook's lander with a slow second station, one more pass ranked below none. The same plan without
+a branch has 9 late images, and 3 with `routing.planner=none`: reservations hold images for a later pass
+while the extra one is mostly idle. The ranking was true to the router.

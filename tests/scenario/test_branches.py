@@ -27,6 +27,7 @@ from lighttime.scenario.run_config import PlanRevision
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.scenario.schema import CancellationTable, FaultTable, ProductTable
 from lighttime.scenario.usable_time import reduce_to_usable_time
+from tests.emulator.test_state_pickle import run_with_restores
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 from tests.support.small_networks import make_random_scenario
 
@@ -176,13 +177,14 @@ def test_past_seed_without_a_change_repeats_the_scenario():
     assert replay_scenario(option, base.seed + 1)[1] != expected
 
 
-def test_saved_run_and_rebuilt_scenario_keep_the_branch(tmp_path):
+def test_saved_run_checkpoints_and_rebuilt_scenario_keep_the_branch(tmp_path):
     random = Random(2)
     option = load_random_option(random, make_base(random), 300 * SECOND, KINDS)
     run_config, expected = replay_scenario(option, 7)
     save_run_config(run_config, tmp_path)
     saved = load_run_config(tmp_path)
     assert run_in_process(saved) == expected
+    assert run_with_restores(saved, [299 * SECOND, 301 * SECOND]) == expected
     assert replay_scenario(rebuild_scenario(saved), 7)[1] == expected
 
 

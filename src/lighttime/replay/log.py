@@ -11,6 +11,7 @@ from typing import Final
 import msgspec
 
 from lighttime.plan.errors import InputError
+from lighttime.plan.settings_file import load_settings
 from lighttime.replay.digests import (
     compute_context_digest,
     compute_digest,
@@ -38,6 +39,7 @@ class TrialLog:
         # These fields hold only paths and line numbers for messages.
         scenario = replace(model.scenario, warnings=[], flow_locations={}, backlog_lines={})
         self._context = compute_context_digest(replace(model, scenario=scenario))
+        self._branch_changes = [scenario.branch.change] if scenario.branch else []
         self.results: dict[str, TrialResult] = {}
         if self.path and self.path.exists():
             for line in self.path.read_bytes().splitlines():
@@ -48,7 +50,12 @@ class TrialLog:
         self.loaded_keys = frozenset(self.results)
 
     def compute_key(self, trial: Trial) -> str:
-        return compute_digest((self._context, compute_plugin_digest(trial.settings), trial))
+        plugins = compute_plugin_digest(trial.settings)
+        for change in (*self._branch_changes, *trial.plan_changes):
+            if change.time and change.assignments:
+                settings = load_settings(assignments=change.assignments, base=trial.settings)
+                plugins += compute_plugin_digest(settings)
+        return compute_digest((self._context, plugins, trial))
 
     def append_result(self, key: str, result: TrialResult) -> None:
         self.results[key] = result

@@ -9,9 +9,15 @@ from lighttime.plan.constants import MINUTE, NEVER
 from lighttime.plan.model import ContactTable, IntArray
 from lighttime.plan.overrides import get_hop_settings
 from lighttime.plan.plugins import ROUTERS
+from lighttime.plan.settings import Settings
 from lighttime.scenario.run_config import RunConfig
 
 _HOP_MARGIN: Final = MINUTE
+
+
+def _list_settings(run_config: RunConfig) -> list[Settings]:
+    """Return the settings at the plan's start and at its end, which a branch can change."""
+    return [run_config.get_known_settings(time) for time in (0, run_config.plan.end)]
 
 
 def _find_last_departures(run_config: RunConfig, contacts: ContactTable, node: int) -> IntArray:
@@ -19,7 +25,8 @@ def _find_last_departures(run_config: RunConfig, contacts: ContactTable, node: i
     plan = run_config.plan
     sources, destinations = plan.link_source[contacts.link], plan.link_destination[contacts.link]
     can_receive = np.array([item.transit for item in plan.nodes])
-    can_receive &= run_config.settings.routing.algorithm in ROUTERS.built_in_names
+    for settings in _list_settings(run_config):
+        can_receive &= settings.routing.algorithm in ROUTERS.built_in_names
     can_receive[node] = True  # a plugin need not route signals through other nodes
     latency = contacts.delay + run_config.settings.processing_delay
     departures = np.full(len(plan.nodes), -1)
@@ -34,9 +41,11 @@ def _find_last_departures(run_config: RunConfig, contacts: ContactTable, node: i
 
 
 def _find_last_return(run_config: RunConfig, node: int, peer: int, end: int) -> int:
-    plan, settings = run_config.plan, run_config.settings
-    hop_margin = get_hop_settings(settings, plan.format_hop(node, peer)).margin or 0
-    margin = settings.processing_delay + max(hop_margin, settings.timers.margin)
+    plan, hop = run_config.plan, run_config.plan.format_hop(node, peer)
+    margin = run_config.settings.processing_delay + max(
+        max(get_hop_settings(settings, hop).margin or 0, settings.timers.margin)
+        for settings in _list_settings(run_config)
+    )
     for revision in run_config.list_revisions(node):
         contacts, last_time = revision.contacts, 0
         for link in plan.find_links(peer, node):
