@@ -76,8 +76,4 @@ After the trials, the 678,000 products of 100 samples took 7.7 s to evaluate and
 from the missed rows alone, and threads over samples and files, made that 2.9 to 3.9 s at a load average of 45.
 `products.csv` has 326 MB there.
 
-## A finding
-
-On the notebook's lander with a slow second station, one more pass ranked below none. The same plan without
-a branch has 9 late images, and 3 with `routing.planner=none`: reservations hold images for a later pass
-while the extra one is mostly idle. The ranking was true to the router.
+The example notebook found a fault of the default planner: `bugs/reservations-idle-a-short-pass.md`.
