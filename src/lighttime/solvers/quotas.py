@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import structs
 
 from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER, SECOND
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
@@ -123,7 +124,7 @@ def _discount_unrepaired_airtime(
     is_continued &= np.roll(windows[START], -1) - windows[END] <= _MAX_TRACK_GAP * round_trips
     limits = np.where(is_continued, NEVER, windows[END] - round_trips)[graph.window]
     shares = ((graph.end - limits) / (graph.end - graph.start).clip(1)).clip(0, 1)
-    bundle_size = min(max(flow.max_size for flow in plan.flows), settings.max_bundle_size)
+    bundle_size = min(max(flow.max_size for flow in plan.flows), get_base_bundle_size(settings))
     losses = plan.contacts.loss[windows[FIRST_ROW]][graph.window] * (graph.window != STORAGE_ARC)
     intact_shares = (1 - losses) ** (bundle_size / REFERENCE_SEGMENT_SIZE)
     factors = 1 - shares * (1 - intact_shares)
@@ -160,7 +161,7 @@ def _merge_traffic(
     """Return one demand per origin, deadline vertex and priority, however `flows` divide them."""
     flows = [_shorten_lifetimes(flow, plan.end) for flow in flows]
     demands, sizes = split_traffic(vertices, flows)
-    sizes += BUNDLE_HEADER_SIZE * np.maximum(demands.count, sizes // settings.max_bundle_size)
+    sizes += BUNDLE_HEADER_SIZE * np.maximum(demands.count, sizes // get_base_bundle_size(settings))
     expiries = np.empty_like(sizes)
     order = demands.flow.argsort()
     bounds = demands.flow[order].searchsorted(np.arange(1, len(flows)))
