@@ -17,17 +17,18 @@ from lighttime.replay.log import TrialLog
 from lighttime.replay.pools import PoolAllocator, WorkerPool
 from lighttime.replay.runner import Observer, OutOfTimeError, TrialRunner, open_runner
 from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.simulation import TrialResult
 from lighttime.replay.worker import Trial
 from tests.support.tuning import create_runner, make_relay_scenario
 
 
-def create_stalled_runner(node_count, cpu_seconds, *, memory_bytes=3200, jobs_per_core=2):
+def create_stalled_runner(node_count, cpu_seconds, *, memory_bytes=3200, has_shards=True):
     """Return a runner of 32 cores whose trials never end, and the list of their limits."""
     scenario, limits = make_relay_scenario(), []
     nodes = [Node(f"node{index}", index + 1) for index in range(node_count)]
     model = SampleModel(replace(scenario, plan=replace(scenario.plan, nodes=nodes)))
     pool = WorkerPool(lambda _, item: limits.append(item) or Future(), 32, memory_bytes)
-    pool.jobs_per_core, pool.get_progress = jobs_per_core, lambda _: 0.25
+    pool.has_shards, pool.get_progress = has_shards, lambda _: 0.25
     allocator = PoolAllocator([pool], 100)
     runner = TrialRunner(model, TrialLog(None, model), allocator, Observer(), is_inline=False)
     runner._cost.cpu_seconds = cpu_seconds
@@ -42,12 +43,11 @@ def list_sample_trials(runner, count):
     ("node_count", "cpu_seconds", "trial_count", "timeout", "options", "expected_jobs"),
     [
         (1000, 3000, 100, 1e6, {}, [1] * 32),
-        (1000, 3000, 8, 1e6, {}, [8] * 8),  # idle cores
-        (1000, 3000, 8, 1e6, {"jobs_per_core": 1}, [4] * 8),
-        (1000, 3000, 1, 1e6, {}, [16]),
-        (1000, 3000, 100, 3000, {}, [6] * 10),  # none would end in time on one core
-        (1000, 3000, 100, 1e6, {"memory_bytes": 800}, [8] * 8),
-        (1000, 3000, 8, 1e6, {"jobs_per_core": 0}, [1] * 8),  # a host or an executor
+        (1000, 3000, 8, 1e6, {}, [4] * 8),  # idle cores
+        (1000, 3000, 1, 1e6, {}, [8]),
+        (1000, 3000, 100, 3000, {}, [3] * 10),  # none would end in time on one core
+        (1000, 3000, 100, 1e6, {"memory_bytes": 800}, [4] * 8),
+        (1000, 3000, 8, 1e6, {"has_shards": False}, [1] * 8),  # a host or an executor
         (1000, 5, 8, 1e6, {}, [1] * 8),  # too short
         (10, 3000, 8, 60, {}, [1] * 8),  # too few nodes
     ],
@@ -64,7 +64,22 @@ def test_jobs_per_trial(node_count, cpu_seconds, trial_count, timeout, options, 
 def test_speculative_trials_get_the_cores_that_the_needed_one_leaves():
     runner, limits = create_stalled_runner(1000, 3000)
     runner.start_trials(list_sample_trials(runner, 32))
-    assert [item.job_count for item in limits] == [16] + [1] * 24
+    assert [item.job_count for item in limits] == [8] + [1] * 24
+
+
+def test_cost_follows_the_best_evidence_so_far():
+    plan = make_relay_scenario().plan
+    cost, costs = trial_cost.TrialCost(plan), []
+    partial_result = TrialResult(1, 100, plan.end // 20, cpu_seconds=5)
+    for result, core_count in [
+        (partial_result, 0),  # a tenth of the first half
+        (TrialResult(9, 4000, plan.end, outcome=True), 0),  # on node processes
+        (partial_result, 0),
+        (TrialResult(90, 4000, plan.end, outcome=True, cpu_seconds=210), 3),
+    ]:
+        cost.add_result(result, 1, core_count)
+        costs.append(round(cost.cpu_seconds))
+    assert costs == [50, 200, 200, 270]
 
 
 def test_estimate_covers_the_trials_that_wait(monkeypatch):
@@ -82,13 +97,12 @@ def test_estimate_covers_the_trials_that_wait(monkeypatch):
 
 def test_trial_on_shards_has_the_outcome_of_one_process(monkeypatch):
     monkeypatch.setattr(trial_cost, "MIN_SECONDS_PER_CORE", 1e-9)
-    for module in trial_cost, runner_module:
-        monkeypatch.setattr(module, "count_useful_jobs", lambda _: 3)
+    monkeypatch.setattr(trial_cost, "count_useful_jobs", lambda _: 3)
     scenario = make_relay_scenario(0.01)
     with open_runner(SampleModel(scenario), None, Observer(), 3) as runner:
         trials = list_sample_trials(runner, 1)
         runner.start_trials(trials)
-        assert [item.reservation.job_count for item in runner._running.values()] == [3]
+        assert [item.reservation.core_count for item in runner._running.values()] == [3]
         assert runner.run_trials("", trials) == create_runner(scenario).run_trials("", trials)
         assert runner.get_result(trials[0]).outcome.is_complete
 

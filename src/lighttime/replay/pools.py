@@ -40,8 +40,7 @@ class WorkerPool:
     # Only local workers have this. They also end their stalled trials.
     kill_trial: Callable[[Future[TrialResult]], None] | None = None
     get_progress: Callable[[Future[TrialResult]], float] = lambda _: 0  # 0 is unknown
-    # The processes per core of a trial with several cores. With 0, each trial has one core.
-    jobs_per_core: int = 0
+    has_shards: bool = False  # a trial can use several cores
     reservations: list["Reservation"] = field(default_factory=list)
 
     def count_free_cores(self) -> int:
@@ -51,7 +50,7 @@ class WorkerPool:
         return self.count_free_cores() > 0
 
     def choose_core_count(self, request: CoreRequest, required_bytes: int) -> int:
-        if not self.jobs_per_core:
+        if not self.has_shards:
             return 1
         counts = [request.min_count, self.core_count // max(1, self.count_workers(required_bytes))]
         if request.trial_count:
@@ -70,13 +69,6 @@ class Reservation:
     memory_bytes: int
     load: float
     core_count: int = 1
-
-    @property
-    def job_count(self) -> int:
-        """The number of processes among which the trial's nodes are divided."""
-        if self.core_count == 1:
-            return 1
-        return min(self.pool.core_count, self.pool.jobs_per_core * self.core_count)
 
 
 class PoolAllocator:

@@ -20,7 +20,7 @@ from itertools import count
 from pathlib import Path
 from typing import Final, TypeVar
 
-from lighttime.emulator.shards.driver import choose_job_count, count_useful_jobs
+from lighttime.emulator.shards.driver import choose_job_count
 from lighttime.plan.cgroup import check_job_count, count_usable_cores
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.errors import InputError
@@ -43,8 +43,6 @@ WORKER_MEMORY_PER_CONTACT: Final = 1000
 ABORT_TIMEOUT: Final = 2  # seconds after a deadline for which a batch awaits its aborted trials
 ABORT_SHARE: Final = 0.01  # of the time for which such a trial has run, if that is longer
 TIMING_SECONDS: Final = 20
-# Shards wait for each other about half of the time, in which those of other trials can run.
-JOBS_PER_CORE: Final = 2
 POLL_INTERVAL: Final = 0.2  # seconds between checks for a returned host, a deadline or a stop
 MAX_WORKER_FAILURE_COUNT: Final = 8  # per trial; more suggest that the trial itself is the cause
 # A trial on a host or an executor is duplicated once it has taken this multiple of the longest
@@ -199,6 +197,7 @@ class TrialRunner:
         """Run `trial` in the calling thread for at most `seconds`, and log its result."""
         self.observer.show_progress(label, 0, 1)
         result = worker.run_trial(self.model, trial, driver, ReplayLimits(seconds))
+        self._cost.add_result(result, trial.load)
         self._log_result(key := self._log.compute_key(trial), result)
         self._report_errors([key])
 
@@ -367,10 +366,9 @@ class TrialRunner:
                 trial.load, seconds, needed_count if key in self._needed_keys else None
             )
             if reservation := self._allocator.reserve_worker(trial.load, request):
-                job_count = min(
-                    reservation.job_count, count_useful_jobs(len(self.model.scenario.plan.nodes))
+                limits = ReplayLimits(
+                    seconds, reservation.memory_bytes, max_burst_count, reservation.core_count
                 )
-                limits = ReplayLimits(seconds, reservation.memory_bytes, max_burst_count, job_count)
                 future = reservation.pool.submit_trial(self._pending.pop(key), limits)
                 self._running[future] = _RunningTrial(key, trial, reservation, time.monotonic())
             else:
@@ -471,10 +469,8 @@ def open_runner(
             pools = [create_pool(model, executor, core_count)]
         else:
             workers = resources.enter_context(contextlib.closing(LocalWorkers(model, core_count)))
-            pool = WorkerPool(workers.submit_trial, core_count, memory_bytes)
+            pool = WorkerPool(workers.submit_trial, core_count, memory_bytes, has_shards=True)
             pool.kill_trial, pool.get_progress = workers.kill_trial, workers.get_progress
-            # On a part of the machine, further processes would take further cores.
-            pool.jobs_per_core = JOBS_PER_CORE if core_count == count_usable_cores() else 1
             pools = [pool]
         if hosts:
             pools += resources.enter_context(hosts(model, job_count, observer))

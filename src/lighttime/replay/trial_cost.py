@@ -13,6 +13,7 @@ MIN_SECONDS_PER_CORE: Final = 10  # starting the shards takes about 2 s
 _SUBMISSION_SECONDS: Final = 300e-6  # of CPU time in a large plan; until a trial has ended
 # The factors by which a trial may exceed its estimate, and still end before its timeout.
 _EXTRAPOLATED_MARGIN: Final = 2.5
+_SCALED_MARGIN: Final = 1.5
 _MEASURED_MARGIN: Final = 1.25
 
 
@@ -22,7 +23,8 @@ class TrialCost:
     def __init__(self, plan: Plan) -> None:
         self._plan = plan
         self._max_core_count = min(MAX_TRIAL_CORE_COUNT, count_useful_jobs(len(plan.nodes)))
-        self._is_measured = False
+        self._margin = _EXTRAPOLATED_MARGIN
+        self._burst_seconds = 0.0  # of CPU time
         submission_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
         self.cpu_seconds = _SUBMISSION_SECONDS * submission_count  # at the scenario's own load
 
@@ -31,16 +33,20 @@ class TrialCost:
 
         The `core_count` cores that it had count as busy, which covers waiting and other load.
         """
-        if result.cpu_seconds and result.plan_time and (result.outcome or not self._is_measured):
-            progress = compute_progress(self._plan, result.plan_time)
-            self.cpu_seconds = (
-                max(result.cpu_seconds, result.seconds * core_count) / progress / load
-            )
-            self._is_measured = result.outcome is not None
+        seconds = max(result.cpu_seconds, result.seconds * core_count)
+        if result.outcome and result.cpu_seconds:
+            self.cpu_seconds, self._margin = seconds / load, _MEASURED_MARGIN
+        elif self._margin != _EXTRAPOLATED_MARGIN:
+            return
+        elif result.outcome and self._burst_seconds:  # on node processes
+            self.cpu_seconds = self._burst_seconds * result.burst_count / load
+            self._margin = _SCALED_MARGIN
+        elif result.cpu_seconds and result.plan_time:
+            self.cpu_seconds = seconds / compute_progress(self._plan, result.plan_time) / load
+            self._burst_seconds = seconds / result.burst_count if result.burst_count else 0
 
     def request_cores(self, load: float, timeout: float, trial_count: int | None) -> CoreRequest:
         """Prefer few cores per trial, which waste the least, but enough to end within `timeout`."""
         seconds = self.cpu_seconds * load
-        margin = _MEASURED_MARGIN if self._is_measured else _EXTRAPOLATED_MARGIN
         max_count = max(1, min(self._max_core_count, int(seconds / MIN_SECONDS_PER_CORE)))
-        return CoreRequest(math.ceil(margin * seconds / timeout), max_count, trial_count)
+        return CoreRequest(math.ceil(self._margin * seconds / timeout), max_count, trial_count)
