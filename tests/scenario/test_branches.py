@@ -14,6 +14,7 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import MILLISECOND, PRIORITY_NAMES, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import SubmissionList
+from lighttime.plan.settings_file import load_settings
 from lighttime.plan.submissions import attach_submissions
 from lighttime.scenario.change_types import NewContact
 from lighttime.scenario.changed_files import load_changed_scenario
@@ -76,7 +77,8 @@ def make_base(random):
     if random.random() < 0.3:
         scenario = replace(scenario, actual=build_run_config(scenario).actual)
     scenario = reduce_to_usable_time(scenario, random.choice([0, 5 * SECOND]))
-    return load_changed_scenario(scenario, scenario.settings, [])
+    settings = load_settings(assignments=random.sample(ASSIGNMENTS, 1), base=scenario.settings)
+    return load_changed_scenario(scenario, settings, [])
 
 
 def make_change(random, plan, time, kinds):
@@ -151,7 +153,7 @@ def select_past(run_config, ledgers, time):
     return records
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(10), 263])  # 263 extends a pass that waited for an antenna
 def test_random_changes_keep_the_ledger_before_their_time(seed):
     random = Random(seed)
     base = make_base(random)
@@ -249,3 +251,12 @@ def test_immutable_setting_is_refused_by_name():
     change = Change("", assignments=("nodes.c.storage=1GB",), time=SECOND)
     with pytest.raises(InputError, match=r"nodes\.c\.storage cannot change during a run"):
         build_run_config(change_scenario(make_passes(), change))
+
+
+def test_parallel_link_is_refused_after_plan_time_0():
+    base = make_scenario([("a", "b", 0, 9, 1e6, 1, 0, "ka"), ("b", "a", 0, 9, 1e6, 1, 0, "x")])
+    contacts = (NewContact(0, 1, 1, 5 * SECOND, 6 * SECOND, 10**6, SECOND),)
+    changed = change_scenario(base, Change("", time=0, new_contacts=contacts))
+    assert len(changed.plan.find_links(0, 1)) == 2
+    with pytest.raises(InputError, match="a parallel link cannot be added"):
+        change_scenario(base, Change("", time=SECOND, new_contacts=contacts))

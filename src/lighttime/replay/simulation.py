@@ -14,6 +14,7 @@ from lighttime.plan.memory import get_resident_bytes
 from lighttime.plan.model import Plan
 from lighttime.replay.deliveries import Deliveries
 from lighttime.replay.first_misses import FirstMissMeter, find_interval_end
+from lighttime.replay.ledger_digest import LedgerDigest
 from lighttime.replay.meter import OutcomeMeter, stack_rows
 from lighttime.replay.missed_traffic import PrefixOutcome
 from lighttime.replay.outcome import FirstMisses, Outcome
@@ -43,6 +44,7 @@ class TrialResult(msgspec.Struct, frozen=True):
     deliveries: Deliveries | None = None  # only with `outcome`, and on request
     prefix: PrefixOutcome | None = None  # only without `outcome`
     cpu_seconds: float = 0  # 0 on node processes
+    digest: str = ""  # that `run` gives; only with `deliveries`
 
 
 def compute_progress(plan: Plan, plan_time: int) -> float:
@@ -112,7 +114,16 @@ def measure_replay(
         return False
 
     meter = OutcomeMeter(run_config, records_deliveries=records_deliveries)
-    result = stream_replay(run_config, limits, meter.add_rows, DRAIN_INTERVAL, report_progress)
+    digest = LedgerDigest(len(run_config.plan.nodes))
+
+    def add_rows(ledgers: list[bytes]) -> int:
+        if records_deliveries:
+            digest.add_rows(ledgers)
+        return meter.add_rows(ledgers)
+
+    result = stream_replay(run_config, limits, add_rows, DRAIN_INTERVAL, report_progress)
+    if records_deliveries and result.plan_time >= run_config.plan.end:
+        result = msgspec.structs.replace(result, digest=digest.format_digest())
     return _add_outcome(result, meter, run_config.plan)
 
 
