@@ -1,6 +1,6 @@
 # Shards
 
-**Problem.** A trial of a 1,000-node week takes 3,000 to 5,000 CPU seconds on one core, and up to 5 GB. `tune`
+**Problem.** A trial of a 1,000-node week takes 3,000 to 5,000 CPU seconds on one core, and over 4 GB. `tune`
 therefore ran such trials one at a time on node processes, at three times the CPU time, and validated almost nothing.
 
 Figures are single runs of `benchmarks/shards.py`, compiled, on the first two plan hours of 1,000 nodes (seed 4901).
@@ -36,7 +36,7 @@ Plan seconds per wall second on 32 idle cores. `experiments/shard_modes.patch` h
 
 One process reached 184x on `multihomed`, on another, loaded machine. Shards wait 25% to 37% of the time at 8 jobs, and 37% to
 54% at 16. A fifth to a third of the events run early. Only a shard that waits searches for safe times, so the slowest never does.
-More than 16 jobs gained nothing, which set the default limit. The 25 nodes per job rest on one 60-node plan, which four jobs ran 2.8 times faster.
+More than 16 jobs gained nothing, which set the default limit. The 25 nodes per job rest on one uncompiled 60-node plan, which four jobs ran 2.8 times faster.
 
 We expected longer runs of one node to save cache misses. In one process, safe times gave 25.9 and 46.3 CPU seconds
 against 24.8 and 45.6 without, presumably because a node is seldom more than one lookahead from an active neighbor.
