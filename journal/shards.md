@@ -22,12 +22,12 @@ the placement's forecast would gain 2% on `multihomed`, 0% on `constellation` an
 
 ## Synchronization
 
-Plan seconds per wall second on 32 idle cores. `experiments/shard_modes.patch` has the variants.
+Plan seconds per wall second on 32 idle cores. `experiments/shard_modes.patch` has the variants, for commit 1a0bc1bc.
 
 | Jobs | Variant | `multihomed` | `constellation` | `mars-relay` |
 |---|---|---|---|---|
 | 32 | A plain barrier | 270 (disturbed) | 615 | 496 |
-| 32 | Safe events while waiting (chosen) | 957 | 788 | 834 |
+| 32 | Safe events while waiting | 957 | 788 | 834 |
 | 24 | The same | 1,118 | 893 | 951 |
 | 16 | The same | 1,133 | 878 | 905 |
 | 8 | The same | 961 | 621 | 833 |
@@ -41,8 +41,18 @@ More than 16 jobs gained nothing, which set the default limit. The 25 nodes per 
 We expected longer runs of one node to save cache misses. In one process, safe times gave 25.9 and 46.3 CPU seconds
 against 24.8 and 45.6 without, presumably because a node is seldom more than one lookahead from an active neighbor.
 
-Shards without rounds, each with its own view of the others' reports, were not built. The trace bounds their gain
-over a plain barrier at 1.3 for 8 shards and 1.8 for 32, with knowledge that no lookahead has, and the early events already take a part of that.
+In those runs, safe times came from the previous round's records, in which all due nodes still look unfinished. A waiting
+shard now takes each record and its frames on arrival, and searches again. The early share rose from 10-21% to 32-41%.
+Seconds for 45 plan minutes with 8 jobs, alternating on a heavily loaded machine:
+
+| Safe times from | `constellation` | `multihomed` |
+|---|---|---|
+| The previous round | 5.3, 6.0, 6.4 | 3.1, 7.1, 6.0 |
+| The records that are there when the shard has no safe event | 5.5, 10.6, 5.8 | 3.4, 4.8, 4.1 |
+| The same, and again at each arrival (chosen) | 4.2, 6.3, 5.2 | 3.6, 4.0, 3.0 |
+
+Shards without any rounds were not built. The trace bounds their gain over a plain barrier at 1.3 for 8 shards and 1.8
+for 32, with knowledge that no lookahead has, and the early events already take a part of that.
 
 One job in eight builds cost tables ahead of time. On a loaded machine, one such process beside six shards took 9.3 s to 6.3 s.
 

@@ -95,10 +95,7 @@ def tune_scenario(
     options: TuningOptions | None = None,
     observer: Observer | None = None,
 ) -> TuningResult:
-    """Tune `scenario`, starting from its settings, and write the results to `output_directory`.
-
-    Trials run in new processes, so a calling script needs an `if __name__ == "__main__"` guard.
-    """
+    """Tune `scenario`, starting from its settings, and write the results to `output_directory`."""
     start_time = time.monotonic()
     options, observer = options or TuningOptions(), observer or Observer()
     directory = Path(output_directory)

@@ -10,10 +10,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from lighttime.emulator.sync.atomics import compare_exchange_word, load_word
+from lighttime.emulator.sync.atomics import compare_exchange_word, load_word, store_word
 from lighttime.emulator.sync.lookahead import ContactGraph, compute_safe_times, create_graph
 from lighttime.emulator.sync.table import WORD_SIZE
-from lighttime.emulator.sync.wakeup import wait_for_wake, wake_process
+from lighttime.emulator.sync.wakeup import read_monotonic_time, wait_for_wake, wake_process
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
 from lighttime.protocol.numba_kernels import compile_kernel
@@ -23,7 +23,8 @@ RECORD_BUFFER_COUNT: Final = 3
 # Fields of a record. The offsets of its frames by shard follow, and then pairs of node and time.
 _EARLIEST_TIME: Final = 0
 _PAIRS_END: Final = 1
-_OFFSETS: Final = 2
+_ROUND_NUMBER: Final = 2  # written last
+_OFFSETS: Final = 3
 _WAIT_ROW_WIDTH: Final = 16  # two cache lines, which processors fetch together
 ARRIVAL_COUNT: Final = 0  # in the last wait row: over all shards and rounds
 
@@ -72,6 +73,7 @@ def publish_record(
             if owners[node] != shard:
                 times[node] = NEVER
     record[_EARLIEST_TIME], record[_PAIRS_END] = earliest, end
+    store_word(int(np.int64(record.ctypes.data)) + WORD_SIZE * _ROUND_NUMBER, round_number)
     first_row, row_size = int(np.int64(wait_rows.ctypes.data)), WORD_SIZE * _WAIT_ROW_WIDTH
     counter = first_row + row_size * shard_count + WORD_SIZE * ARRIVAL_COUNT
     count = load_word(counter)
@@ -83,44 +85,77 @@ def publish_record(
 
 
 @compile_kernel
+def take_records(
+    records: IntArray, taken_rounds: IntArray, ranges: IntArray, shard: int, round_number: int
+) -> int:
+    """Take the published records of the round that `taken_rounds` lacks, and return their number.
+
+    Set `ranges` to the offset and the size of each one's frames for `shard`, and other sizes to 0.
+    """
+    count = 0
+    for other in range(records.shape[1]):
+        record, ranges[2 * other + 1] = records[round_number % RECORD_BUFFER_COUNT, other], 0
+        address = int(np.int64(record.ctypes.data)) + WORD_SIZE * _ROUND_NUMBER
+        if taken_rounds[other] < round_number and load_word(address) == round_number:
+            taken_rounds[other] = round_number
+            count += 1
+            ranges[2 * other] = record[_OFFSETS + shard]
+            ranges[2 * other + 1] = record[_OFFSETS + shard + 1] - record[_OFFSETS + shard]
+    return count
+
+
+@compile_kernel
 def await_records(
     records: IntArray,
     wait_rows: IntArray,
-    ranges: IntArray,
     shard: int,
     round_number: int,
+    seen_count: int,
     spin_time: int,
     timeout: int,
 ) -> int:
     """Wait for all records of the round, and return their least time.
 
-    Set `ranges` to the offset and the size of each shard's frames for `shard`.
+    While it polls, return -1 once `ARRIVAL_COUNT` exceeds `seen_count`.
     """
     shard_count = records.shape[1]
     first_row, row_size = int(np.int64(wait_rows.ctypes.data)), WORD_SIZE * _WAIT_ROW_WIDTH
     counter = first_row + row_size * shard_count + WORD_SIZE * ARRIVAL_COUNT
-    while load_word(counter) < shard_count * round_number:
-        wait_for_wake(first_row + row_size * shard, spin_time, timeout)
+    row = first_row + row_size * shard
+    deadline = read_monotonic_time(row) + spin_time
+    count = load_word(counter)
+    while count < shard_count * round_number:
+        if read_monotonic_time(row) >= deadline:
+            wait_for_wake(row, 0, timeout)
+        elif count > seen_count:
+            return -1
+        count = load_word(counter)
     earliest = NEVER
     for other in range(shard_count):
-        record = records[round_number % RECORD_BUFFER_COUNT, other]
-        earliest = min(earliest, record[_EARLIEST_TIME])
-        ranges[2 * other] = record[_OFFSETS + shard]
-        ranges[2 * other + 1] = record[_OFFSETS + shard + 1] - record[_OFFSETS + shard]
+        earliest = min(earliest, records[round_number % RECORD_BUFFER_COUNT, other, _EARLIEST_TIME])
     return earliest
 
 
 @compile_kernel
 def raise_safe_times(
-    records: IntArray, graph: ContactGraph, nodes: IntArray, safe_times: IntArray, round_number: int
+    records: IntArray,
+    graph: ContactGraph,
+    owners: IntArray,
+    taken_rounds: IntArray,
+    safe_times: IntArray,
+    round_number: int,
 ) -> None:
-    """Raise the `safe_times` of `nodes` to those that the records of a complete round prove."""
+    """Raise `safe_times` to those that the records up to `taken_rounds` prove."""
     event_times = np.full(len(graph.bounds), NEVER)
-    for record in records[round_number % RECORD_BUFFER_COUNT]:
-        for index in range(_OFFSETS + records.shape[1] + 1, record[_PAIRS_END], 2):
-            event_times[record[index]] = min(event_times[record[index]], record[index + 1])
+    for number in range(round_number - 1, round_number + 1):
+        for other, record in enumerate(records[number % RECORD_BUFFER_COUNT]):
+            if number <= taken_rounds[other]:
+                for index in range(_OFFSETS + records.shape[1] + 1, record[_PAIRS_END], 2):
+                    node = record[index]
+                    if number >= taken_rounds[owners[node]]:  # a later record supersedes it
+                        event_times[node] = min(event_times[node], record[index + 1])
     compute_safe_times(graph, event_times)
-    for node in nodes:
+    for node in range(len(safe_times)):
         safe_times[node] = max(safe_times[node], graph.safe_times[node])
 
 
@@ -154,7 +189,8 @@ def warm_up() -> None:
     records, wait_rows, _ = create_round_table(1, 0)
     empty, pair = np.zeros(0, np.int64), np.zeros(2, np.int64)
     publish_record(records, wait_rows, empty, empty, pair, 0, 1)
-    await_records(records, wait_rows, pair, 0, 1, 0, 0)
-    raise_safe_times(records, create_graph(np.zeros((0, 0), np.int64), 0), empty, empty, 1)
+    await_records(records, wait_rows, 0, 1, 0, 0, 0)
+    take_records(records, pair, pair, 0, 1)
+    raise_safe_times(records, create_graph(np.zeros((0, 0), np.int64), 0), empty, pair, empty, 1)
     select_due_nodes(empty, empty, 0, empty)
     select_safe_nodes(empty, empty, empty, 0, empty)

@@ -1,7 +1,8 @@
 """One process's share of a sharded replay (journal/shards.md).
 
 In a round, each shard runs its events within one `processing_delay` of the earliest of all, and
-exchanges frames with the others. While it waits for them, it runs later events that are safe.
+exchanges frames with the others. While it waits for them, it runs later events that are safe
+according to the latest record of each.
 """
 
 from time import monotonic_ns
@@ -58,6 +59,7 @@ class Shard(LocalDriver):
         self._safe_time_array = np.zeros(len(owners), np.int64)
         self._selected_array = np.zeros(len(self.nodes), np.int64)
         self._offset_array = np.zeros(len(mailboxes) + 1, np.int64)
+        self._taken_rounds = np.zeros(len(mailboxes), np.int64)  # by shard: its latest record
         self._range_array = np.zeros(2 * len(mailboxes), np.int64)
         self._times, self._safe_times = self._time_array.data, self._safe_time_array.data
         self._selected, self._offsets = self._selected_array.data, self._offset_array.data
@@ -69,9 +71,13 @@ class Shard(LocalDriver):
         lookahead: int = self._run_config.settings.processing_delay
         while True:
             self._publish_round()
-            if self.round_count > 1:
-                self._run_early_events(end + 1)
-            earliest_time = self._receive_round()
+            earliest_time = -1
+            while earliest_time < 0:
+                seen_count: int = self._barrier_row[ARRIVAL_COUNT]
+                if self.round_count > 1:  # safe times need a record of each shard
+                    self._run_early_events(end + 1)
+                earliest_time = self._await_round(seen_count)
+            self._receive_frames()
             if earliest_time > end:
                 break
             self._run_due_events(min(earliest_time + lookahead, end + 1))
@@ -91,22 +97,21 @@ class Shard(LocalDriver):
             self._times[node] = time
 
     def _run_early_events(self, end: int) -> None:
-        """Run safe events before `end`, node by node, until the other shards have arrived."""
-        has_new_times = False
+        """Run safe events before `end`, until none is left or the other shards have arrived."""
         while not self._is_round_complete():
             count = round_kernels.select_safe_nodes(
                 self._node_array, self._time_array, self._safe_time_array, end, self._selected_array
             )
             if not count:
-                if has_new_times:
+                if not self._receive_frames():
                     return
-                has_new_times = True
                 round_kernels.raise_safe_times(
                     self._records,
                     self._graph,
-                    self._node_array,
+                    self._owner_array,
+                    self._taken_rounds,
                     self._safe_time_array,
-                    self.round_count - 1,
+                    self.round_count,
                 )
             for index in range(count):
                 node: int = self._selected[index]
@@ -146,19 +151,26 @@ class Shard(LocalDriver):
             self.round_count,
         )
 
-    def _receive_round(self) -> int:
-        """Wait for the other shards and take their frames. Return the earliest time of all."""
+    def _await_round(self, seen_count: int) -> int:
         start_time = monotonic_ns()
+        spin_time = self._spin_control.choose_spin_time(start_time)
         earliest_time = round_kernels.await_records(
             self._records,
             self._wait_rows,
-            self._range_array,
             self._index,
             self.round_count,
-            self._spin_control.choose_spin_time(start_time),
+            seen_count,
+            spin_time,
             SECOND,
         )
         self.wait_time += monotonic_ns() - start_time
+        return earliest_time
+
+    def _receive_frames(self) -> bool:
+        """Take the records and frames of newly arrived shards. Return whether any has arrived."""
+        count = round_kernels.take_records(
+            self._records, self._taken_rounds, self._range_array, self._index, self.round_count
+        )
         for shard, mailbox in enumerate(self._mailboxes):
             size: int = self._ranges[2 * shard + 1]
             if size:
@@ -171,7 +183,7 @@ class Shard(LocalDriver):
                         self._link_destinations[frame.link],
                     )
                     self._send_frame(sender, peer, frame, reader.read_payload())
-        return earliest_time
+        return count > 0
 
     def _send_frame(self, sender: int, peer: int, frame: Frame, data: memoryview | None) -> None:
         owner = self._owners[peer]
