@@ -18,6 +18,7 @@ from lighttime.emulator.sync.synchronizer import MAX_STEP_EVENTS
 from lighttime.emulator.unpaced_loop import compute_retained_limit
 from lighttime.plan.arrays import sort_unique
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
+from lighttime.plan.fragments import get_fragment_limit
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
@@ -67,7 +68,6 @@ _AUDIT_WORKER_MEMORY: Final = 120_000_000
 _MAX_BUSY_WORKER_COUNT: Final = 10
 _EXTRA_WORKER_MEMORY: Final = 25_000_000
 _IN_PROCESS_NODE_MEMORY: Final = 500_000
-_IN_PROCESS_RECORD_MEMORY: Final = 160
 _IN_PROCESS_SPARE_MEMORY: Final = 120_000_000  # per node: released and growing payload space
 # The memory and disk per fragment that waits at its source, and per distinct header of those.
 _FRAGMENT_COSTS: Final = (500, 150)
@@ -135,7 +135,7 @@ def _estimate_backlogs(plan: Plan) -> tuple[FloatArray, FloatArray]:
 def _estimate_fragment_costs(plan: Plan, settings: Settings) -> FloatArray:
     """Return each node's memory and disk for the fragments that wait at it as their source."""
     costs = np.zeros((len(plan.nodes), 2))
-    sizes = [min(settings.max_bundle_size, flow.max_fragment_size) for flow in plan.flows]
+    sizes = [get_fragment_limit(settings.max_bundle_size, flow) for flow in plan.flows]
     pairs = [pair for pair in zip(plan.flows, sizes, strict=True) if pair[0].max_size > pair[1]]
     if not pairs:
         return costs
@@ -255,8 +255,7 @@ class ResourceModel:
         audit_memory = worker_memory or _RECORD_AUDIT_MEMORY * records * count
         # Node processes end before the audit, whereas the in-process driver keeps its heap.
         memory = base_memory + max(replay_memory + state_memory, audit_memory)
-        heap_size = (_IN_PROCESS_NODE_MEMORY + _IN_PROCESS_RECORD_MEMORY * records) * count
-        heap_size += state_memory + stored_size
+        heap_size = _IN_PROCESS_NODE_MEMORY * count + state_memory + stored_size
 
         backlog = self._backlogs[nodes].sum(axis=0).max()
         payload_size = max(backlog, min(file_size, max_file_size))
@@ -271,7 +270,7 @@ class ResourceModel:
             min_memory_bytes=_MIN_NODE_MEMORY * count + _MIN_MIRROR_MEMORY * session_count,
             expected_memory_bytes=int(memory),
             in_process_memory_bytes=int(
-                base_memory + _SUPERVISOR_MEMORY + heap_size + worker_memory
+                base_memory + _SUPERVISOR_MEMORY + heap_size + audit_memory
             ),
             min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
             expected_disk_bytes=int(disk),
