@@ -287,14 +287,18 @@ class TrialRunner:
         return {item.key for item in self._running.values() if not item.is_killed}
 
     def _show_estimate(self, open_keys: set[str], total_count: int) -> None:
-        """Extrapolate from the mean speed of the running trials of `open_keys`."""
+        """Extrapolate from the running trials of `open_keys`, and the longest finished one."""
         running = {future: item for future, item in self._running.items() if item.key in open_keys}
         shares = [item.reservation.pool.get_progress(future) for future, item in running.items()]
         if any(shares):
             duration = sum(time.monotonic() - item.start_time for item in running.values())
             open_count = max(0, len(open_keys) - sum(shares))
             round_count = max(open_count / len(shares), 1 - min(shares))
-            seconds = round_count * duration / sum(shares)
+            seconds = (
+                round_count
+                * (duration + self._max_seconds)
+                / (sum(shares) + bool(self._max_seconds))
+            )
             self.observer.show_estimate(1 - open_count / total_count, seconds)
 
     def _set_pending(
