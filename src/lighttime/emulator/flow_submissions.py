@@ -141,6 +141,8 @@ class ListedSubmissions(FlowSubmissions):
             lambda size: admission.choose_fragment_size(self._build_header(0, 0, 0, size)),
         )
         self._sharing_limit = 0 if flow.green_size or flow.priority == EXPEDITED else sharing_limit
+        self._admission = admission
+        self._is_backlog: bool = flow.is_backlog
         self._times = IntColumn(rows.times)
         self._sizes = IntColumn(sizes)
         self._lifetimes = IntColumn(flow.get_lifetimes(np.arange(len(sizes))))
@@ -165,7 +167,13 @@ class ListedSubmissions(FlowSubmissions):
         for sequence in range(first, first + count):
             lifetime, size = self._lifetimes.get_value(sequence), self._sizes.get_value(sequence)
             header = self._build_header(self.get_time(sequence), 0, lifetime, size)
-            fragments = fragment_header(header, self._fragment_sizes.get_value(sequence))
+            fragment_size = self._fragment_sizes.get_value(sequence)
+            if (
+                self._is_backlog or size <= fragment_size
+            ):  # a backlog's parts are joined by sequence
+                fragments = fragment_header(header, fragment_size)
+            else:
+                fragments = self._admission.fragment_listed(header, sequence, fragment_size)
             groups.append((fragments, sequence, 1))
         return groups
 

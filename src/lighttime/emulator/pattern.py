@@ -4,6 +4,7 @@ from functools import cache
 from random import Random
 from typing import Final
 
+from lighttime.protocol.bp.fragment_series import get_offset, get_sequence, is_series
 from lighttime.protocol.bp.header import Header
 
 # A prime, so that bundles repeat only after this many submissions.
@@ -22,7 +23,10 @@ def locate_payloads(header: Header, first: int, count: int) -> list[tuple[int, i
     total_length: int = header.total_length
     stream: int = header.stream
     offset: int = header.offset
-    if size == total_length:
+    if is_series(header):
+        first, offset = get_sequence(header, first), get_offset(header, first)
+        size, count = size * count, 1
+    elif size == total_length:
         size, count = size * count, 1
     ranges = []
     for sequence in range(first, first + count):

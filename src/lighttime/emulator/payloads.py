@@ -22,6 +22,7 @@ from lighttime.emulator.payload_verifier import PayloadVerifier, zero_gaps
 from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_UNSENT
 from lighttime.plan.model import Flow
 from lighttime.protocol.bp.block import Block
+from lighttime.protocol.bp.fragment_series import get_bundle_range
 from lighttime.protocol.bp.header import Header, measure_payloads
 from lighttime.protocol.bp.payload_port import PayloadPort
 from lighttime.protocol.custody.journal import Journal
@@ -201,7 +202,8 @@ class Payloads(PayloadPort):
         if data is not None or self._generates_payloads:
             for header in fragments:
                 if header.length:
-                    self._create_fragments(header, first, count, data)
+                    first_number, bundle_count = get_bundle_range(header, first, count)
+                    self._create_fragments(header, first_number, bundle_count, data)
 
     def allocate_staging(self, size: int) -> int:
         """Return the position of an extent that stays allocated until `index.unpin_extent`."""

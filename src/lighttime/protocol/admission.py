@@ -1,6 +1,7 @@
 """Admission of submissions at their source: the one path for flows and clients."""
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED
+from lighttime.protocol.bp.fragment_series import fragment_into_series, get_bundle_range
 from lighttime.protocol.bp.header import (
     Header,
     fragment_header,
@@ -15,7 +16,9 @@ from lighttime.protocol.custody.journal import Journal
 
 def measure_charge(fragments: list[Header]) -> int:
     """Return the storage that all `fragments` of one submission take."""
-    return fragments[0].total_length + len(fragments) * BUNDLE_STORAGE_OVERHEAD
+    header = fragments[0]
+    count = 1 if len(fragments) == 1 else -(-header.total_length // header.length)
+    return header.total_length + count * BUNDLE_STORAGE_OVERHEAD
 
 
 class Admission:
@@ -34,6 +37,12 @@ class Admission:
 
     def fragment_submission(self, header: Header) -> list[Header]:
         return fragment_header(header, self.choose_fragment_size(header))
+
+    def fragment_listed(self, header: Header, sequence: int, fragment_size: int) -> list[Header]:
+        """Fragment a submission of a listed flow, into series where a block can take many."""
+        if self._context.block_growth_divisor:
+            return fragment_into_series(header, sequence, fragment_size)
+        return fragment_header(header, fragment_size)
 
     def count_admissible(self, fragments: list[Header]) -> int:
         """Return how many submissions with these `fragments` the budget has space for."""
@@ -59,7 +68,11 @@ class Admission:
         else:
             for sequence in range(first, first + count):
                 self._record_acceptance(header, sequence, 1, measure_payloads(header, sequence, 1))
-        return [self.create_range(fragment, first, count) for fragment in fragments]
+        ranges: list[BundleRange] = []
+        for fragment in fragments:
+            first_number, bundle_count = get_bundle_range(fragment, first, count)
+            ranges.append(self.create_range(fragment, first_number, bundle_count))
+        return ranges
 
     def refuse_submissions(self, header: Header, first: int, count: int, reason: int) -> None:
         self._context.ledger.record_refusal(

@@ -240,7 +240,8 @@ class Aggregator:
             is_duplicate_check = isinstance(decision, ClaimDecision) and not decision.needs_storage
             is_alone = is_duplicate_check or holding.green_length > 0
             # The other fragments of a submission precede the next submission.
-            count = 1 if is_alone or holding.is_fragment else bundle_range.count
+            is_single = is_alone or (holding.is_fragment and not holding.is_series)
+            count = 1 if is_single else bundle_range.count
             count = min(count, bundle_range.count_within(remaining_size))
             count = min(count, remaining_charge // holding.charge)
             if selected:

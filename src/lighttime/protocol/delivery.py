@@ -55,13 +55,14 @@ class Assembly:
         self.charge = 0
 
     def list_ranges(self) -> list[BundleRange]:
-        """Return one single-bundle range per fragment, in arrival order."""
-        end = self.sequence + 1
-        return [
-            bundle_range
-            for holding in self.holdings
-            for bundle_range in holding.select_ranges(self.sequence, end)
-        ]
+        """Return the ranges of its fragments, in arrival order. Only a series has longer ones."""
+        ranges: list[BundleRange] = []
+        for holding in self.holdings:
+            if holding.is_series:
+                ranges += [stored for stored in holding.ranges if stored.owner is _AT_DESTINATION]
+            else:
+                ranges += holding.select_ranges(self.sequence, self.sequence + 1)
+        return ranges
 
 
 class _TimedQueue(ReadyQueue):
@@ -142,13 +143,20 @@ class Delivery:
             return []
         return find_present(ranges, first, end)
 
-    def can_reassemble(self, holding: Holding, sequence: int, claimed_size: int) -> bool:
+    def find_delivered_bundles(self, holding: Holding, first: int, end: int) -> list[int]:
+        """Return the ranges among bundles `first:end` whose submissions have been delivered."""
+        if not holding.is_series:
+            return self.find_delivered(holding.stream, first, end)
+        sequence = holding.get_sequence(first)
+        return [first, end] if self.find_delivered(holding.stream, sequence, sequence + 1) else []
+
+    def can_reassemble(self, holding: Holding, number: int, claimed_size: int) -> bool:
         """Return whether all missing fragments of the submission fit beside `claimed_size` bytes.
 
         The submission that last received a fragment can then complete and free its storage.
         """
         charge = self._custodian.compute_required_charge(holding, self._context.node)
-        assembly = self._assemblies.get((holding.stream, sequence))
+        assembly = self._assemblies.get((holding.stream, holding.get_sequence(number)))
         if assembly is not None:
             charge -= assembly.charge
         budget = self._custodian.budget
@@ -194,8 +202,10 @@ class Delivery:
                     ]
                 )
             return
-        for sequence in range(first, end):
-            if self._add_fragment(holding, sequence).size < header.total_length:
+        count = bundle_range.count if holding.is_series else 1
+        for number in range(first, end, count):
+            sequence = holding.get_sequence(number)
+            if self._add_fragment(holding, sequence, count).size < header.total_length:
                 continue
             if is_client:
                 self.queue_submission(bundle_range)
@@ -231,7 +241,8 @@ class Delivery:
 
     def withdraw_fragment(self, bundle_range: BundleRange) -> bool:
         """Remove `bundle_range` from an incomplete assembly, and return whether it was in one."""
-        identity = (bundle_range.holding.stream, bundle_range.first)
+        holding = bundle_range.holding
+        identity = (holding.stream, bundle_range.get_sequence())
         assembly = self._assemblies.get(identity)
         if (
             assembly is None
@@ -239,10 +250,12 @@ class Delivery:
             or bundle_range.holding not in assembly.holdings
         ):
             return False
-        assembly.holdings.remove(bundle_range.holding)
-        assembly.size -= bundle_range.holding.length
-        assembly.charge -= bundle_range.holding.charge
-        if not assembly.holdings:
+        count = bundle_range.count if holding.is_series else 1
+        if not holding.is_series:
+            assembly.holdings.remove(holding)
+        assembly.size -= count * holding.length
+        assembly.charge -= count * holding.charge
+        if not assembly.charge:
             del self._assemblies[identity]
         return True
 
@@ -252,7 +265,8 @@ class Delivery:
             header = bundle_range.holding.header
             unregister_external_bundle(self._journal, header, bundle_range.first)
         if self._assemblies:
-            for sequence in range(bundle_range.first, bundle_range.first + bundle_range.count):
+            first = bundle_range.get_sequence()
+            for sequence in range(first, first + bundle_range.count_submissions()):
                 self._assemblies.pop((bundle_range.holding.stream, sequence), None)
 
     def hand_over(self, service: int) -> bool:
@@ -295,14 +309,15 @@ class Delivery:
         for identity in identities:
             self._deliver_ranges(self._assemblies.pop(identity).list_ranges())
 
-    def _add_fragment(self, holding: Holding, sequence: int) -> Assembly:
+    def _add_fragment(self, holding: Holding, sequence: int, count: int = 1) -> Assembly:
         identity = (holding.stream, sequence)
         assembly = self._assemblies.get(identity)
         if assembly is None:
             assembly = self._assemblies[identity] = Assembly(holding.header, sequence)
-        assembly.holdings.append(holding)
-        assembly.size += holding.length
-        assembly.charge += holding.charge
+        if not holding.is_series or holding not in assembly.holdings:
+            assembly.holdings.append(holding)
+        assembly.size += count * holding.length
+        assembly.charge += count * holding.charge
         return assembly
 
     def _get_queue(self, service: int) -> _TimedQueue:
@@ -367,13 +382,14 @@ class Delivery:
                 header = part.holding.header
                 if not context.payloads.verify_bundles(header, part.first, part.count, part.gaps):
                     context.ledger.record_corruption(
-                        context.now, header.stream, part.first, part.count
+                        context.now, header.stream, part.get_sequence(), part.count_submissions()
                     )
         self._record_delivery(fragments)
         size = 0
         for part in fragments:
             size += measure_payloads(part.holding.header, part.first, part.count)
-        self._count_delivered(head.count, size - head.count * _measure_gaps(fragments))
+        count = head.count_submissions()
+        self._count_delivered(count, size - count * _measure_gaps(fragments))
         for bundle_range in fragments:
             self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
@@ -383,16 +399,17 @@ class Delivery:
         head = fragments[0]
         stream = head.holding.stream
         header = head.holding.header
+        first, count = head.get_sequence(), head.count_submissions()
         if header.table is None:
             missing_size = _measure_gaps(fragments)
             context.ledger.record_delivery(
-                context.now, stream, head.first, head.count, header.total_length, missing_size
+                context.now, stream, first, count, header.total_length, missing_size
             )
         else:
-            for sequence in range(head.first, head.first + head.count):
+            for sequence in range(first, first + count):
                 size = measure_payloads(header, sequence, 1)
                 context.ledger.record_delivery(context.now, stream, sequence, 1, size, 0)
-        self._mark_delivered(stream, head.first, head.count)
+        self._mark_delivered(stream, first, count)
 
     def _count_delivered(self, count: int, size: int) -> None:
         self.delivered_count += count

@@ -47,10 +47,16 @@ class Expiry:
         if holding.table is not None:  # each RELEASE record must directly precede its EXPIRE
             for sequence in range(holding.table.first, end):
                 holding.select_ranges(sequence, sequence + 1)
+        if holding.is_series:  # a report names one fragment
+            for stored in holding.select_ranges(0, end):
+                for number in range(stored.first, stored.first + stored.count):
+                    holding.select_ranges(number, number + 1)
         for bundle_range in holding.select_ranges(0, end):
             if bundle_range.owner is not None and bundle_range.owner.state == STATE_HANDED_OVER:
                 return
-            if group and group[-1].first + group[-1].count != bundle_range.first:
+            if group and (
+                holding.is_series or group[-1].first + group[-1].count != bundle_range.first
+            ):
                 reports.append(self._replace_with_report(group, RELEASED_EXPIRED))
                 group = []
             group.append(bundle_range)
@@ -127,12 +133,12 @@ class Expiry:
         first = ranges[0].first
         subject = ReportSubject(
             stream=header.stream,
-            first=first,
+            first=ranges[0].get_sequence(),
             count=ranges[-1].first + ranges[-1].count - first,
             source=header.source,
             source_service=header.source_service,
             created=get_creation_time(header, first),
-            fragment=(header.offset, header.length) if header.length < header.total_length else (),
+            fragment=(ranges[0].get_offset(), header.length) if holding.is_fragment else (),
             flags=flags,
         )
         report = Header(

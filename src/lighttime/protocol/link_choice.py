@@ -68,7 +68,7 @@ class LinkChoice:
         assignment, head = found
         holding = head.holding
         # A fragment is useless without the later ones of its submission.
-        size = head.encoded_size + max(0, holding.total_length - holding.offset - holding.length)
+        size = head.encoded_size + max(0, holding.total_length - head.get_offset() - holding.length)
         deadline = assignment.get_hop_deadline(head)
         return NextBlock(size, deadline, holding.link_mask, max(0, queued_size - size))
 

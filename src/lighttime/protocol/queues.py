@@ -13,9 +13,12 @@ _MAX_SCAN_LENGTH: Final = 8
 def _precedes(first: BundleRange, second: BundleRange) -> bool:
     if first.queue_key != second.queue_key:
         return first.queue_key < second.queue_key
-    if first.first != second.first:
-        return first.first < second.first
-    return first.queue_order < second.queue_order
+    first_sequence, second_sequence = first.get_sequence(), second.get_sequence()
+    if first_sequence != second_sequence:
+        return first_sequence < second_sequence
+    if first.queue_order != second.queue_order:
+        return first.queue_order < second.queue_order
+    return first.first < second.first
 
 
 class _Chunk:
@@ -71,7 +74,7 @@ class RangeQueue(RangeOwner):
     def track_range(self, bundle_range: BundleRange) -> None:
         self._push_count += 1
         bundle_range.queue_key = self.get_key(bundle_range)
-        bundle_range.queue_order = self._push_count
+        bundle_range.queue_order = bundle_range.split_order or self._push_count
         if not self._chunks:
             self.max_expiry = bundle_range.get_last_expiry()
             self._chunks.append(_Chunk([bundle_range]))

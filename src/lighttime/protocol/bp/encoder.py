@@ -13,6 +13,7 @@ from lighttime.ledger.schema import STREAM_NODE_BITS
 from lighttime.plan.constants import DAY, MILLISECOND, NORMAL
 from lighttime.plan.model import Plan
 from lighttime.protocol.bp.block import SignalBundle
+from lighttime.protocol.bp.fragment_series import get_bundle_range, get_offset, get_sequence
 from lighttime.protocol.bp.header import Header, get_creation_time
 from lighttime.protocol.bp.report_subject import ReportSubject
 
@@ -215,6 +216,7 @@ class BundleEncoder:
             payload = self._encode_status_report(header.subject)
             extensions.append((BLOCK_REPORT_COUNT, cbor2.dumps(header.subject.count)))
         created = get_creation_time(header, sequence)
+        offset, sequence = get_offset(header, sequence), get_sequence(header, sequence)
         primary: list[object] = [
             7,
             _get_flags(header),
@@ -226,7 +228,7 @@ class BundleEncoder:
             header.lifetime // MILLISECOND,
         ]
         if is_fragment:
-            primary += [header.offset, header.total_length]
+            primary += [offset, header.total_length]
         return _assemble_bundle(primary, extensions, payload, not header.green_length)
 
     def measure_bundle(self, header: Header, gaps: tuple[int, ...]) -> int:
@@ -239,7 +241,8 @@ class BundleEncoder:
         custody_type = BLOCK_CUSTODY
         if header.length < header.total_length:
             custody_type = BLOCK_FRAGMENT_CUSTODY
-            size += _measure_integer(header.offset) + _measure_integer(header.total_length)
+            offset = get_offset(header, get_bundle_range(header, 0, 1)[0])
+            size += _measure_integer(offset) + _measure_integer(header.total_length)
         custody_size = 2 + _LARGE_INTEGER_SIZE + self._measure_endpoint(self._node, 0)
         size += _measure_block(custody_type, custody_size)
         size += _measure_block(BLOCK_PRIORITY, 5 + _measure_integer(header.priority))

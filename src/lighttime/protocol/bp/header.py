@@ -58,6 +58,7 @@ class Header:
 
     With a `table`, each bundle is a whole submission with its own creation time and size, and
     `length` is only their maximum. Exact values come from the functions of this module.
+    The bundles of a header from `fragment_series` are instead the fragments of one submission.
     """
 
     def __init__(

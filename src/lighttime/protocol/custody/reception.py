@@ -83,7 +83,7 @@ class BlockReception:
             first = part.first
             expiry = min(expiry, holding.get_expiry(first))
             if holding.destination == services.context.node:
-                delivered = services.delivery.find_delivered(holding.stream, first, part.end)
+                delivered = services.delivery.find_delivered_bundles(holding, first, part.end)
                 for bound in range(0, len(delivered), 2):
                     self._take_custody(part, first, delivered[bound])
                     first = delivered[bound + 1]
@@ -153,18 +153,21 @@ class BlockReception:
         if needs_reassembly:  # a client's submission is in no forecast
             charge = services.custodian.compute_required_charge(holding, holding.destination)
             services.custodian.budget.expect_delivery(charge)
-        for sequence in range(first, end):
+        while first < end:
+            # One decision holds for the fragments of one submission.
+            stop = end if holding.is_series and not self._sender.is_granted() else first + 1
             if (
                 not needs_reassembly
-                or self._sender.may_use_headroom(holding, sequence)
+                or self._sender.may_use_headroom(holding, first)
                 or services.delivery.can_reassemble(
-                    holding, sequence, services.evictor.get_claimed_size(holding, sequence)
+                    holding, first, services.evictor.get_claimed_size(holding, first)
                 )
             ):
-                self._store_admissible(part, sequence, sequence + 1)
+                self._store_admissible(part, first, stop)
             else:
                 self._sender.has_declined_fragment = True
-                self._skip_bundles(DECLINE, part, sequence, sequence + 1)
+                self._skip_bundles(DECLINE, part, first, stop)
+            first = stop
 
     def _count_admissible(self, holding: Holding, first: int, end: int) -> int:
         services = self._services

@@ -24,7 +24,7 @@ class DeadlineTable:
         holding = bundle_range.holding
         if not self.has_stream(holding.stream):
             return 0
-        deadline = self._get_deadline(holding.stream, bundle_range.first)
+        deadline = self._get_deadline(holding.stream, bundle_range.get_sequence())
         lead_time = holding.first_expiry - holding.header.origin - deadline
         if lead_time <= 0 or bundle_range.expiry - lead_time >= self._plan_end:
             return 0
@@ -35,7 +35,8 @@ class DeadlineTable:
 
         Those are the fragments of single submissions, and the runs with one relative deadline.
         """
-        holding, first, count = bundle_range.holding, bundle_range.first, bundle_range.count
+        holding, first = bundle_range.holding, bundle_range.first
+        count = bundle_range.count_submissions()
         parts = [bundle_range]
         if count > 1 and self.has_stream(holding.stream) and (holding.is_fragment or holding.table):
             deadline = self._get_deadline(holding.stream, first)

@@ -37,7 +37,8 @@ def record_queueing(bundle_range: BundleRange, peer: int, arrival: int, reason: 
 def get_routing_order(bundle_range: BundleRange) -> tuple[int, int, int, int, int]:
     holding = bundle_range.holding
     created = bundle_range.expiry - holding.lifetime
-    return -holding.priority, created, holding.stream, bundle_range.first, holding.offset
+    sequence, offset = bundle_range.get_sequence(), bundle_range.get_offset()
+    return -holding.priority, created, holding.stream, sequence, offset
 
 
 def sort_for_routing(ranges: list[BundleRange]) -> list[BundleRange]:

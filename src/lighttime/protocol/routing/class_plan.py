@@ -250,7 +250,8 @@ class ClassPlan:
                 late = [
                     other
                     for other in queue.list_between(key, key)
-                    if other.first == bundle.first and other.holding.stream == holding.stream
+                    if other.holding.stream == holding.stream
+                    and other.get_sequence() == bundle.get_sequence()
                 ]
             elif bundle.get_last_expiry() - bundle.lead_time >= arrival:
                 bundle.split(holding.find_first_alive(arrival + bundle.lead_time) - bundle.first)

@@ -68,9 +68,9 @@ class SpanningRouter:
     def find_bypass(self, now: int, bundle: BundleRange, size: int) -> SpanningRoute | None:
         """Return a timely route for `size` bytes without outages and the bundle's previous hop."""
         holding, expiry = bundle.holding, bundle.expiry
-        late = self._late_sequences.get(holding.stream, [])
+        late, sequence = self._late_sequences.get(holding.stream, []), bundle.get_sequence()
         # Deep bundles wait beside a failed node, or they would circle it.
-        if bundle.depth >= DAMPING_DEPTH or find_present(late, bundle.first, bundle.first + 1):
+        if bundle.depth >= DAMPING_DEPTH or find_present(late, sequence, sequence + 1):
             return None
         if self.find_earliest_arrival(now, holding, expiry, True) >= NEVER:
             return None
@@ -103,15 +103,15 @@ class SpanningRouter:
         their priority.
         """
         head = fragments[0]
-        holding, first = head.holding, head.first
+        holding, first, count = head.holding, head.get_sequence(), head.count_submissions()
         late = self._late_sequences.setdefault(holding.stream, [])
-        known = find_present(late, first, first + head.count)
+        known = find_present(late, first, first + count)
         if known and known[0] == first:
             return Decision(-1, known[1] - first, NEVER, NEVER, [])
-        size = sum([fragment.encoded_size for fragment in fragments])
+        size = sum([fragment.measure_first_submission() for fragment in fragments])
         route = self.find_route(now, holding, size, head.previous_hop, head.get_last_expiry())
         if route is None or route.arrival > head.expiry:
-            end = first + head.count if route is None else holding.find_first_alive(route.arrival)
+            end = first + count if route is None else holding.find_first_alive(route.arrival)
             if holding.is_fragment:
                 add_range(late, first, end)
             return Decision(-1, end - first, NEVER, NEVER, [])
