@@ -141,7 +141,8 @@ def test_report_about_a_bundle_that_expired_in_its_queue_precedes_the_next_bulk_
 def test_waiting_fragments_stay_ranges(contact_start):
     contacts = both_ways("a", "b", contact_start, contact_start + 50, 1e10)
     flows = [make_flow("a", "b", count=300, size=20_000_000, start=100, interval=8)]
-    simulation = Simulation(make_virtual_config(contacts, flows, end=100_000))
+    settings = ["max_bundle_size=1 MB"]
+    simulation = Simulation(make_virtual_config(contacts, flows, end=100_000, settings=settings))
     simulation.run_until(80_000 * SECOND)
     holdings = simulation.nodes[0].agent.custodian.holdings.values()
     ranges = [bundle_range for holding in holdings for bundle_range in holding.ranges]

@@ -111,6 +111,10 @@ def test_bundles_without_slack_take_smaller_blocks():
 
 
 PERMANENT_CHAIN = both_ways("satellite", "a", 0, END, 1e8) + both_ways("a", "center", 0, END, 1e8)
+DISTANT_CHAIN = [
+    *both_ways("satellite", "station", 0, END, 1e8, 840, 0.0001),
+    *both_ways("station", "center", 0, END, 1e9),
+]
 THIN_FALLBACK = [
     *both_ways("satellite", "backup", 30_000, 30_200, 2e6),
     *both_ways("backup", "center", 0, END, 1e9, 0.02),
@@ -127,9 +131,20 @@ THIN_FALLBACK = [
         (FILES, PERMANENT_CHAIN, {}),
         (FILES | {"deadline": 5000}, list_contacts(), {}),
         (FILES | {"size": 4_000_000_000, "count": 24, "interval": 100}, list_contacts(), {}),
+        (FILES, DISTANT_CHAIN, {}),
         (FILES | {"green_size": 1000}, list_contacts(), {}),
     ],
-    ids=["fallback", "store", "passes", "one-way", "prompt", "deadline", "overload", "green"],
+    ids=[
+        "fallback",
+        "store",
+        "passes",
+        "one-way",
+        "prompt",
+        "deadline",
+        "overload",
+        "repair",
+        "green",
+    ],
 )
 def test_bundles_keep_their_base_size(flow, contacts, options):
     plan = make_config([flow], contacts, **options).plan

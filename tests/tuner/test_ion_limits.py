@@ -8,6 +8,7 @@ from msgspec import structs
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
+from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.export.ion import export_ion, find_max_ion_bundle_size
 from lighttime.tuner.export.model import ExportModel
@@ -52,7 +53,7 @@ def test_ion_passes_a_pass_with_rate_steps(tune, tmp_path, size):
     flow = make_flow("a", "e", size=size, count=2, start=2, interval=30)
     result = tune(make_scenario(contacts, [flow]), target="ion")
     assert result.get_exit_status() == 0
-    check_closures(tmp_path, min(size, result.settings.max_bundle_size), 7)
+    check_closures(tmp_path, min(size, get_base_bundle_size(result.settings)), 7)
 
 
 def test_ion_passes_separate_passes_with_bundles_of_several_seconds(tune, tmp_path):
@@ -63,7 +64,7 @@ def test_ion_passes_separate_passes_with_bundles_of_several_seconds(tune, tmp_pa
     flow = make_flow("a", "e", size=60_000, count=9, start=2, interval=9)
     result = tune(make_scenario(contacts, [flow]), target="ion")
     assert result.get_exit_status() == 0
-    check_closures(tmp_path, min(60_000, result.settings.max_bundle_size), 5)
+    check_closures(tmp_path, min(60_000, get_base_bundle_size(result.settings)), 5)
 
 
 def check_closures(directory, bundle_size, expected_count):
@@ -158,7 +159,7 @@ def test_rate_steps_of_a_return_link_do_not_limit_ion_bundles():
     contacts = [("a", "e", 0, 2000), ("e", "a", 0, 1000, 16_000), ("e", "a", 1000, 2000, 8000)]
     scenario = make_scenario(contacts, [make_flow("a", "e", size=50_000)])
     settings = scenario.settings
-    assert find_max_ion_bundle_size(scenario.plan, settings) == settings.max_bundle_size
+    assert find_max_ion_bundle_size(scenario.plan, settings) == get_base_bundle_size(settings)
 
 
 def test_ion_routes_are_refreshed_after_each_contact(tmp_path):

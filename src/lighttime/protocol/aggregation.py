@@ -19,6 +19,7 @@ from lighttime.protocol.ltp.transmitter import Transmitter
 # A bundle arrives with the end of its block, which may take 1/n of its slack.
 SLACK_DIVISOR: Final = 4
 _MAX_LIMITING_SLACK: Final = SLACK_DIVISOR * MAX_BLOCK_AIRTIME
+GROWN_BLOCKS_PER_PASS: Final = 64  # of its remaining time
 TYPICAL_HEADER_SIZE: Final = 24
 # Contact time beyond this does not limit a block.
 MAX_LOOKAHEAD: Final = HOUR
@@ -156,6 +157,8 @@ class Aggregator:
         context, schedule = self._context, transmitter.radio.schedule
         age = context.now - bundle_range.expiry + bundle_range.holding.lifetime
         delay = max(0, min(age, slack)) // context.block_growth_divisor
+        # An outage postpones the whole open block to a later pass.
+        delay = min(delay, (schedule.window_end - context.now) // GROWN_BLOCKS_PER_PASS)
         size = compute_volume(min(delay, MAX_LOOKAHEAD), schedule.rate)
         round_trip = 2 * schedule.delay + self._processing_round_trip
         if schedule.loss and round_trip <= MAX_REPAIR_WAIT:
@@ -233,6 +236,8 @@ class Aggregator:
             slack = assignment.measure_slack(now, bundle_range)
             if max_growth:
                 growth = self._measure_growth(bundle_range, slack, transmitter)
+                if growth < base_size:  # too little to save many blocks
+                    growth = 0
                 remaining_size = min(remaining_size, max(0, base_size - selected_size) + growth)
             if 0 <= slack < _MAX_LIMITING_SLACK:
                 slack_size = compute_volume(slack // SLACK_DIVISOR, schedule.rate)

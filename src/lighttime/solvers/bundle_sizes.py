@@ -12,6 +12,7 @@ from lighttime.plan.constants import NEVER, UNLIMITED
 from lighttime.plan.fragments import BASE_BUNDLE_SIZE, MIN_STORED_BUNDLES, measure_links
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
+from lighttime.protocol.ltp.import_session import MAX_REPAIR_WAIT
 from lighttime.protocol.ltp.parameters import GROWN_BLOCKS_PER_STORE, MAX_GROWN_BLOCK_SIZE
 from lighttime.protocol.routing.graph import BYTE_TIME, DELAY, FIRST_ROW, LINK, RATE, START
 from lighttime.solvers.route_samples import BUNDLE_SIZES_TABLE, FlowSamples
@@ -46,19 +47,19 @@ class _SampledRoutes:
             hops = first_hops[rows] + hop
             arrivals[rows] = np.maximum(arrivals[rows], windows[START, hops]) + hop_delays[hops]
         self.latencies: IntArray = arrivals - created
-
-        def sum_without_max(values: FloatArray) -> FloatArray:
-            """A submission waits for its slowest hop, however it is fragmented."""
-            sums: FloatArray = np.add.reduceat(values, first_hops)
-            return sums - np.maximum.reduceat(values, first_hops)
-
-        self.byte_times = sum_without_max(BYTE_TIME / windows[RATE])
+        # A submission takes the airtime of its slowest hop, however it is fragmented.
+        byte_times = BYTE_TIME / windows[RATE]
+        self.byte_times: FloatArray = np.add.reduceat(byte_times, first_hops)
+        self.byte_times -= np.maximum.reduceat(byte_times, first_hops)
         # Each round trip leaves the share `loss` of the missing segments, so their number follows
         # the logarithm of the size.
         loss = plan.contacts.loss[windows[FIRST_ROW]]
-        self.repair_times = sum_without_max(
-            (loss > 0) * 2.0 * hop_delays / -np.log(loss.clip(1e-12, 1 - 1e-12))
-        )
+        round_counts = (loss > 0) / -np.log(loss.clip(1e-12, 1 - 1e-12))
+        repair_times = 2 * hop_delays * round_counts
+        self.repair_times: FloatArray = np.add.reduceat(repair_times, first_hops)
+        # It also awaits the last repair of one hop. A late one may instead resend whole bundles.
+        is_prompt = 2 * hop_delays <= MAX_REPAIR_WAIT
+        self.repair_times -= np.maximum.reduceat(repair_times * is_prompt, first_hops)
         utilizations = _measure_utilizations(plan, tables["hop_load"])[windows[LINK]]
         self.idle_shares = 1 - np.maximum.reduceat(utilizations, first_hops).clip(max=1)
 
