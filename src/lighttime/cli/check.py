@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from lighttime.plan.settings import Settings
 
 _MAX_PASS_COUNT = 10
+# Up to this traffic, the ledger is small even if the estimate assumes bundles of the base size.
+_MAX_BASE_ESTIMATE_SIZE = 10**12
 
 
 def _print_resources(
@@ -77,8 +79,9 @@ def check_command(
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
     run_plan = plan
-    if (scenario.backlog_lines or may_exceed_traffic_limit(plan)) and not problems:
-        try:  # that limit, and the storage that a backlog takes, depend on the run's fragment sizes
+    is_large = sum(flow.count_bytes(plan.end) for flow in plan.flows) > _MAX_BASE_ESTIMATE_SIZE
+    if (scenario.backlog_lines or is_large or may_exceed_traffic_limit(plan)) and not problems:
+        try:  # that limit, a backlog's storage and the ledger depend on the run's fragment sizes
             run_plan = build_run_config(scenario, settings, duration=traffic_end, load=load).plan
         except InputError as error:
             problems += error.problems

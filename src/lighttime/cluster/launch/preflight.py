@@ -18,7 +18,7 @@ from lighttime.emulator.sync.synchronizer import MAX_STEP_EVENTS
 from lighttime.emulator.unpaced_loop import compute_retained_limit
 from lighttime.plan.arrays import sort_unique
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
-from lighttime.plan.fragments import get_fragment_limit
+from lighttime.plan.fragments import BASE_BUNDLE_SIZE, get_fragment_limit
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
@@ -39,7 +39,8 @@ _MIN_MIRROR_MEMORY: Final = 1_000_000
 # The rest is fitted to measured runs (journal/resource-estimates.md).
 # A payload file over the bytes that are allocated in it. Up to 1.7 was measured.
 _MAX_FILE_RATIO: Final = 2
-# Ledger records per hop: of a range, of a range that no wait merges with others, and of a byte.
+# Ledger records per hop: of a range, of a range that no wait merges with others, and of a byte in
+# bundles of up to the base size.
 _RANGE_RECORDS: Final = 0.8
 _TRANSFER_RECORDS: Final = 11.5
 _BYTE_RECORDS: Final = 10e-6
@@ -159,7 +160,9 @@ def _count_records(plan: Plan, settings: Settings, sample: RouteSample) -> float
     interval = flow.interval * flow.count_submissions(plan.end) / range_count
     transfer_count = float((interval / (interval + sample.waits)).sum())
     count = range_count * (_RANGE_RECORDS * hop_count + _TRANSFER_RECORDS * transfer_count)
-    return sample.sent_share * (count + _BYTE_RECORDS * hop_count * flow.count_bytes(plan.end))
+    scale = max(1, get_fragment_limit(settings.max_bundle_size, flow) / BASE_BUNDLE_SIZE)
+    count += _BYTE_RECORDS / scale * hop_count * flow.count_bytes(plan.end)
+    return sample.sent_share * count
 
 
 def _bound_payload_sizes(plan: Plan) -> FloatArray:
