@@ -16,6 +16,7 @@ from lighttime.ledger.schema import (
 )
 from lighttime.plan.constants import ALL_LINK_TYPES, BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.flow_table import get_flow_table
+from lighttime.protocol.bp.fragment_series import get_offset, get_sequence, is_series
 from lighttime.protocol.bp.header import (
     Header,
     count_within,
@@ -94,7 +95,10 @@ class RangeList(RangeOwner):
 
 
 class BundleRange:
-    """Bundles `first:first + count` of a holding, all in the same state."""
+    """Bundles `first:first + count` of a holding, all in the same state.
+
+    Their numbers are sequence numbers, unless the holding is a series of fragments.
+    """
 
     def __init__(
         self, holding: Holding, first: int, count: int, depth: int, previous_hop: int
@@ -119,6 +123,7 @@ class BundleRange:
         self.queue_order = 0
         self.decision: Decision | None = None  # the route, until the range is sent
         self.revisited = -1  # the node on its path through which its class's route leads
+        self.split_order = 0  # while it is split from a series: the `queue_order` that it inherits
         self.rank = 0  # position in a first-in, first-out queue
         self.full_peer = -1  # the next hop that had no storage for it when it lost its last route
 
@@ -126,6 +131,21 @@ class BundleRange:
     def may_be_forwarded(self) -> bool:
         """Whether a copy may have left this node."""
         return self.attempt > 0 or self.is_recovered
+
+    def get_sequence(self) -> int:
+        """Return the sequence number of the first bundle's submission."""
+        return self.holding.get_sequence(self.first)
+
+    def count_submissions(self) -> int:
+        return 1 if self.holding.is_series else self.count
+
+    def measure_first_submission(self) -> int:
+        """Return the encoded bytes that it has of its first submission, or an upper bound."""
+        return self.get_size() if self.holding.is_series else self.encoded_size
+
+    def get_offset(self) -> int:
+        """Return the offset of the first bundle in its submission."""
+        return get_offset(self.holding.header, self.first)
 
     def get_final_state(self) -> tuple[int, int]:
         """Return the peer and the STATE_* value for an EXPIRE or HELD record."""
@@ -163,13 +183,17 @@ class BundleRange:
         self.holding.insert_range(tail)
         if self.owner is not None:
             self.owner.resize_range(self, -tail.get_size())
+            tail.split_order = self.queue_order if self.holding.is_series else 0
             self.owner.track_range(tail)
+            tail.split_order = 0
         return tail
 
     def find_joinable(self) -> BundleRange | None:
         """Return the range of fragments that this one continues in the same state and owner."""
         holding = self.holding
-        if not (holding.is_fragment and holding.interval) or holding.green_length:
+        if not (holding.is_series or (holding.is_fragment and holding.interval)):
+            return None
+        if holding.green_length:
             return None
         previous = holding.ranges[max(0, holding.find_index(self.first) - 1)]
         if (
@@ -252,7 +276,8 @@ class Holding(Timer):
         self.source: int = header.source
         self.destination: int = header.destination
         self.priority: int = header.priority
-        self.offset: int = header.offset
+        self.is_series = is_series(header)
+        self.offset: int = header.offset  # of a series: no offset, but a key
         self.length: int = header.length
         self.total_length: int = header.total_length
         self.is_fragment = self.length < self.total_length
@@ -330,8 +355,13 @@ class Holding(Timer):
             index += 1
         return selected
 
-    def get_first_part(self, sequence: int) -> tuple[int, int]:
+    def get_sequence(self, number: int) -> int:
+        """Return the sequence number of the submission that bundle `number` belongs to."""
+        return get_sequence(self.header, number) if self.is_series else number
+
+    def get_first_part(self, number: int) -> tuple[int, int]:
         """Return the stream and sequence that stand for all parts of a submission in a backlog."""
+        sequence = self.get_sequence(number)
         groups = get_flow_table(self._context.plan).parts.get(self.stream)
         return groups[sequence][0] if groups and sequence in groups else (self.stream, sequence)
 
@@ -410,13 +440,20 @@ class Holding(Timer):
     ) -> None:
         """Append ledger records about bundles; `f6` to `f9` are the fields after `peer`."""
         ledger, now, stream = self._context.ledger, self._context.now, self.stream
-        if self.table is None:
+        if self.table is None and not self.is_series:
             ledger.append(
                 now, kind, stream, first, count, self.offset, self.length, peer, f6, f7, f8, f9
             )
             return
-        # The bundles of a record have one length. `f7` of a transfer is its custody identifier.
+        # A record's bundles have one offset and length. `f7` of a transfer is its custody identifier.
         is_transfer = peer >= 0 and kind not in (QUEUE, EXPIRE, HELD)
+        if self.is_series:
+            sequence, length = self.get_sequence(first), self.length
+            for number in range(first, first + count):
+                offset = number * length
+                ledger.append(now, kind, stream, sequence, 1, offset, length, peer, f6, f7, f8, f9)
+                f7 += int(is_transfer)
+            return
         for sequence in range(first, first + count):
             length = measure_payloads(self.header, sequence, 1)
             ledger.append(now, kind, stream, sequence, 1, 0, length, peer, f6, f7, f8, f9)

@@ -248,8 +248,8 @@ class ClassForwarder(Forwarder):
         pending = ranges[::-1]
         while pending:
             bundle = pending.pop()
-            key = bundle.holding.stream, bundle.first, bundle.depth
-            if bundle.count > 1:
+            key = bundle.holding.stream, bundle.get_sequence(), bundle.depth
+            if bundle.count_submissions() > 1:
                 pending.append(bundle.split(1))
             reservation = self._balanced.reservations.get(key)
             if (
@@ -642,17 +642,18 @@ class ClassForwarder(Forwarder):
             if bundle_range.owner is queue:
                 bundle_range.holding.expand_ranges()
         for bundle_range in queue.list_ranges():
-            key = bundle_range.holding.stream, bundle_range.first
+            key = bundle_range.holding.stream, bundle_range.get_sequence()
             submissions.setdefault(key, []).append(bundle_range)
         while queue.size:
             head = queue.get_head()
-            fragments = submissions.pop((head.holding.stream, head.first))
-            route = spanning.find_bypass(now, head, sum([item.encoded_size for item in fragments]))
+            fragments = submissions.pop((head.holding.stream, head.get_sequence()))
+            size = sum([item.measure_first_submission() for item in fragments])
+            route = spanning.find_bypass(now, head, size)
             if route is None:
                 break
             decision = spanning.book_route(route, head)
             for fragment in fragments:
-                if fragment.count > 1:
+                if fragment.count_submissions() > 1:
                     tail = fragment.split(1)
                     submissions.setdefault((tail.holding.stream, tail.first), []).append(tail)
                 self.bind_range(fragment, decision, QUEUED_NEIGHBOR_SILENT)
@@ -669,7 +670,7 @@ class ClassForwarder(Forwarder):
                 fragments.append(ranges[heappop(heap)[1]])
             decision = self._spanning.route_submissions(self.context.now, fragments)
             for fragment in fragments:
-                if fragment.count > decision.count:
+                if fragment.count_submissions() > decision.count:
                     ranges.append(fragment.split(decision.count))
                     heappush(heap, (get_routing_order(ranges[-1]), len(ranges) - 1))
                 if decision.has_route():

@@ -291,7 +291,7 @@ class RouteAssignment(Assignment):
         queue, holding = self._queue, bundle_range.holding
         if not bundle_range.is_speculative or queue.priority == EXPEDITED:
             return False
-        remaining_size = min(queue.size, holding.total_length - holding.offset)
+        remaining_size = min(queue.size, holding.total_length - bundle_range.get_offset())
         return not self.allocation.route.has_airtime(now, remaining_size)
 
     def _find_send_end(self, now: int, size: int, radios: list[Radio]) -> int:
