@@ -445,7 +445,7 @@ class Holding(Timer):
                 now, kind, stream, first, count, self.offset, self.length, peer, f6, f7, f8, f9
             )
             return
-        # A record's bundles have one offset and length. `f7` of a transfer is its custody identifier.
+        # A record has one offset and length. `f7` of a transfer is its custody identifier.
         is_transfer = peer >= 0 and kind not in (QUEUE, EXPIRE, HELD)
         if self.is_series:
             sequence, length = self.get_sequence(first), self.length

@@ -348,7 +348,7 @@ class RouteAssignment(Assignment):
                 self._end_assignment(now)
 
     def _measure_next_fragment(self, sent: BundleRange) -> int:
-        """Return the size of a waiting fragment of the submission of `sent`, or 0.
+        """Return the size of the next waiting fragments of the submission of `sent`, or 0.
 
         On a contended plan, it exceeds the allocation: an overloaded relay then has all of it.
         """
@@ -358,9 +358,10 @@ class RouteAssignment(Assignment):
         if self.basis not in (BASIS_QUOTA, BASIS_SPARE) and not self.allocation.is_excess:
             return 0
         found = self._queue.find_range(sent.queue_key)
-        if found is None or found.first != sent.first or found.holding.stream != holding.stream:
+        if found is None or found.holding.stream != holding.stream:
             return 0
-        return found.encoded_size
+        is_same_submission = found.get_sequence() == sent.get_sequence()
+        return found.measure_first_submission() if is_same_submission else 0
 
     def _end_assignment(self, now: int) -> None:
         """Request another plan if this leaves bundles, or a link that they need, without work."""

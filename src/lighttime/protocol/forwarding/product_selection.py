@@ -44,22 +44,22 @@ def _list_products(ranges: list[BundleRange], plan_end: int) -> list[_Product]:
     products: list[_Product] = []
     fragmented: dict[tuple[int, int], _Product] = {}
     for bundle_range in ranges:
-        holding, first = bundle_range.holding, bundle_range.first
+        holding, first = bundle_range.holding, bundle_range.get_sequence()
         if bundle_range.is_speculative:  # its first copy has probably arrived
             continue
         is_bound = bundle_range.decision is not None
         if is_bound or not (holding.is_fragment and holding.is_registered):  # or a placeholder
             products.append(_create_product(bundle_range, plan_end, is_bound))
             continue
-        for sequence in range(first, first + bundle_range.count):
+        for sequence in range(first, first + bundle_range.count_submissions()):
             product = fragmented.get((holding.stream, sequence))
             if product is None:
                 expiry = min(plan_end, holding.get_expiry(sequence))
                 product = _Product(holding.priority, expiry, sequence, holding.total_length)
                 fragmented[holding.stream, sequence] = product
                 products.append(product)
-            product.length += holding.length
-            product.size += bundle_range.encoded_size
+            product.length += holding.length * (bundle_range.count if holding.is_series else 1)
+            product.size += bundle_range.measure_first_submission()
             product.ranges.append(bundle_range)
     return sorted(products, key=_get_expiry)
 
@@ -153,5 +153,6 @@ class ProductSelection:
                 ]
             for product in excess:
                 for other in product.ranges:
-                    ranges += other.holding.select_ranges(product.sequence, product.sequence + 1)
+                    holding, end = other.holding, product.sequence + 1
+                    ranges += [other] if holding.is_series else holding.select_ranges(end - 1, end)
         return ranges

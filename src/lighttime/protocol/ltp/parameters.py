@@ -13,7 +13,7 @@ REFERENCE_SEGMENT_SIZE: Final = 1400  # a contact's loss rate is that of a segme
 MAX_BLOCK_SIZE: Final = 4_000_000
 MAX_BLOCK_AIRTIME: Final = 16 * SECOND
 BLOCKS_PER_STORE: Final = 10
-# A derived block grows beyond these three limits by an airtime of 1/n of its bundles' age and slack.
+# A block grows beyond these three limits by an airtime of 1/n of its bundles' age and slack.
 BLOCK_GROWTH_DIVISOR: Final = 512
 BLOCK_GROWTH_TABLE: Final = "block_growth"  # the routing table with that n, if blocks may grow
 MAX_GROWN_BLOCK_SIZE: Final = 256_000_000
