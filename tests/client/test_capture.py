@@ -183,6 +183,17 @@ def test_block_with_the_replication_flag_is_in_every_fragment(tmp_path):
     assert block_types == [[205, 193, 200]] * 3
 
 
+def test_series_is_captured_as_its_fragments(tmp_path):
+    flow = make_flow("a", "b", submissions=[(0, 100), (1, 400_000)])
+    settings = ["max_bundle_size=70 kB", "routing.planner=none"]
+    capture_run(make_run_config(both_ways("a", "b", 0, 900), [flow], settings=settings), tmp_path)
+    bundles = map(cbor2.loads, reassemble_bundles(tmp_path))
+    fragments = [blocks for blocks in bundles if blocks[0][1] & BundleProcFlag.IS_FRAGMENT]
+    assert [blocks[0][8] for blocks in fragments] == list(range(0, 400_000, 70_000))
+    assert len({tuple(blocks[0][6]) for blocks in fragments}) == 1
+    assert b"".join(blocks[-1][4] for blocks in fragments) == get_pad()[400_000:800_000]
+
+
 def test_only_unfragmented_bundles_have_the_ccsds_custody_block(tmp_path):
     flows = [make_flow("a", "b", size=3000), make_flow("a", "b", size=500, name="small")]
     run_config = make_run_config(
