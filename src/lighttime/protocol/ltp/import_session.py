@@ -32,11 +32,10 @@ from lighttime.protocol.ltp.messages import (
 )
 from lighttime.protocol.ltp.transmitter import MAX_BURST_TIME
 from lighttime.protocol.ranges import (
-    add_range,
     covers_prefix,
     find_missing,
     find_present,
-    measure_ranges,
+    merge_ranges,
 )
 from lighttime.protocol.timers import Timer, round_up
 
@@ -48,21 +47,6 @@ MAX_CLAIM_SIZE: Final = 10
 # Intact bundles wait this long for the repair of their block, which keeps their ranges undivided.
 MAX_REPAIR_WAIT: Final = 30 * SECOND
 MAX_REPORT_TIMER_PERIOD: Final = 2 * MINUTE
-
-
-def merge_data(received: list[int], ranges: list[int]) -> int:
-    """Add `ranges` to `received`, and return how many of their bytes it already had."""
-    if not received:
-        received += ranges
-        return 0
-    redundant_size = 0
-    for index in range(0, len(ranges), 2):
-        start = ranges[index]
-        end = ranges[index + 1]
-        if start < received[-1]:
-            redundant_size += measure_ranges(find_present(received, start, end))
-        add_range(received, start, end)
-    return redundant_size
 
 
 class ImportOwner:
@@ -151,7 +135,7 @@ class ImportSession(Timer):
 
     def receive_data(self, ranges: list[int]) -> int:
         """Add block data, and return how many of its bytes were already here."""
-        return merge_data(self._received, ranges)
+        return merge_ranges(self._received, ranges)
 
     def record_activity(self, arrival: int, tail: Segment | None, end: int) -> None:
         """Act on received segments that carry the block's charge, the last of them up to `end`."""

@@ -12,7 +12,7 @@ from lighttime.protocol.ltp.events import (
     SignalReceived,
 )
 from lighttime.protocol.ltp.hop import Hop
-from lighttime.protocol.ltp.import_session import ImportOwner, ImportSession, merge_data
+from lighttime.protocol.ltp.import_session import ImportOwner, ImportSession
 from lighttime.protocol.ltp.messages import (
     GREEN_END_OF_BLOCK,
     REASON_RETRY_LIMIT,
@@ -21,7 +21,7 @@ from lighttime.protocol.ltp.messages import (
     Batch,
 )
 from lighttime.protocol.ltp.parameters import MAX_RESIDUAL_LOSS
-from lighttime.protocol.ranges import measure_ranges
+from lighttime.protocol.ranges import measure_ranges, merge_ranges
 from lighttime.protocol.timers import Timer, round_up
 
 # Late segments of this many closed sessions are recognized and discarded.
@@ -213,7 +213,7 @@ class ImportTable(ImportOwner):
         if ranges[-1] > self._buffer_size:  # a block without a charge, whose bytes are not needed
             context.payloads.close_import(self.hop.peer, session)
         context.set_timer(self.buffered[session], arrival + BUFFER_TIMEOUT)
-        return merge_data(self.buffered[session].ranges, ranges)
+        return merge_ranges(self.buffered[session].ranges, ranges)
 
     def _take_buffered(self, session: int) -> list[int]:
         data = self.buffered.pop(session)
