@@ -41,6 +41,10 @@ The `relay` example, in which an outage cuts one of three passes, then lost 1.5%
 the open block waits for the next pass. Limiting the growth to 1/64 of the rest of the pass left 0.9%. Not growing a block that
 could not double left 0.06%. That gave up most of the 5% and 8% of events that `campaign` and Halcyon had saved outside a conjunction.
 
+The first version had also raised the mean bulk latency of two 39-day campaigns by 1.0% and 1.3%. With both limits it is unchanged,
+and their events fall by 16% and 14%. Their median lies where the conjunction's backlog drains: it moved by -1% and +3%, and by
+-1% and +2% for another loss seed with base blocks.
+
 Plans with quotas or reservations keep the base size, because of the contended row above.
 
 ## Bundles
@@ -66,7 +70,8 @@ With 1 MB stated, grown blocks left 42 CPU seconds per terabyte, because each fr
 | A group of fragments as one indivisible unit | It would behave as a large bundle, whatever the user stated. Rejected on paper. |
 | A *series*: a header whose bundle numbers are fragment indexes (chosen) | 8.4 s. Custody, transfers and store records already work on ranges of equal bundles. |
 
-On 288 random plans with small stores, outages and crashes, series delivered the same bytes as single fragments in 287, and more in one.
+On 438 random plans with small stores, outages and crashes, series delivered the same bytes as single fragments in 434, more in three
+and fewer in one. On 30 nodes of another seed, the base sizes took 75 s, stated 1 MB bundles 6.4 s, and derived ones 3.0 s.
 Periodic flows have no series: their submissions share a header per fragment, which keeps an overloaded source small.
 
 Not built: series in the ledger. It still has a record per fragment, so its format, its readers and the audit are unchanged.
@@ -77,8 +82,12 @@ Those records are now most of the cost of a run in 1 MB bundles.
 A frame had at most 32 MB, so a 128 MB block took four timers and four more frames per hop. Without real payloads or clients
 the limit is 512 MB. The digest does not depend on it.
 
+With real payloads, memory is unchanged. The stores of two short runs took 1.8 and 3.2 times the disk, since each node's peak includes
+a few whole bundles.
+
 ## What binds
 
 The `imaging` week has about 21 million events and 70 million lost segments, each of which is drawn, reported and repaired.
 The hub has a fifth of the events, five per block that it relays. All nodes that have an open pass advance with it in steps of
-one `processing_delay`, so the slowest event of each of 600,000 steps sets the wall time. The profile of those events is flat.
+one `processing_delay`, so the slowest event of each of 600,000 steps sets the wall time. The profile of those events is flat, except for
+the receiver's merge of a repair (15% of the run, now one pass) and the loss draws (6%).

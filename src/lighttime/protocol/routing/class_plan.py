@@ -98,7 +98,6 @@ class ClassPlan:
         self._airtime = 0
         self._quota_excess: dict[int, int] = {}  # by window: bytes that rounding up has added
         self._may_search = True
-        self._waiting_route: Route | None = None  # through a full neighbor
         self._quotas: list[Quota] = []
 
     def allocate_routes(self, previous: Route | None) -> None:
@@ -133,11 +132,6 @@ class ClassPlan:
                 self._remove_late(NEVER)
         elif self.allocations and self.allocations[-1].basis == BASIS_QUOTA:
             self._offer_earliest_route()
-        elif self.allocations and route is None and self._offset < queue.size:
-            for other in list(finder.full_relay_routes.values())[:1]:
-                self._offer_remainder(other, self._offset)
-        if self.allocations and route is None and queue.size:
-            self._bypass_full_hops()
         self.valid_until = min(self.valid_until, finder.valid_until)
         while queue.size and not self.allocations:
             self._quotas, self._may_search = [], False
@@ -371,7 +365,9 @@ class ClassPlan:
         if route.quota is not None:
             self._allocate_quota(route, bundle, expiry)
             return
-        if self._must_wait(route, bundle, expiry):
+        full_classes = self._router.neighbors[route.next_hop].full_classes
+        if bundle.holding.traffic_class in full_classes and route.next_hop not in self.full_hops:
+            self._await_credit(route, bundle, expiry)
             return
         if expiry < route.arrival and self._has_deadlines and not self.full_hops:
             self._remove_late(route.arrival)
@@ -446,35 +442,6 @@ class ClassPlan:
         allocation.is_excess = True
         self.allocations.append(allocation)
 
-    def _bypass_full_hops(self) -> None:
-        """If all allocated next hops are full, offer the queue to the other relays' storage."""
-        key, neighbors = self._queue.get_head().holding.traffic_class, self._router.neighbors
-        hops = {allocation.route.next_hop for allocation in self.allocations}
-        if all(key in neighbors[hop].full_classes for hop in hops):
-            for route in self.finder.full_relay_routes.values():
-                if route.next_hop not in hops:
-                    self._offer_remainder(route, 0)
-
-    def _offer_remainder(self, route: Route, offset: int) -> None:
-        """Let the bundles that have no other route exceed this node's share of a relay's storage.
-
-        `_allocate_late` permits that only for the head, which may be waiting for a slower route.
-        The share remains the limit if other nodes' forecast traffic uses a relay of the route.
-        """
-        if route.next_hop in self.full_hops:
-            return
-        if any(self._router.is_shared_relay(hop.receiver) for hop in route.hops[:-1]):
-            return
-        bundle, expiry = self._find_bundle(offset)
-        route.project_bundle(self._now, bundle.encoded_size, {}, None, 0, 0)
-        if route.arrival > min(expiry, NEVER - 1) or not route.can_carry(bundle):
-            return
-        size = self._queue.size - offset
-        allocation = Allocation(route, bundle, expiry, size, BASIS_DEADLINE)
-        allocation.min_expiry = max(route.arrival, bundle.queue_key)
-        allocation.is_excess = True
-        self.allocations.append(allocation)
-
     def _book_allocation(self, allocation: Allocation) -> None:
         route, ready_times = allocation.route, self.finder.ready_times
         airtime = route.compute_airtime(allocation.size)
@@ -489,33 +456,14 @@ class ClassPlan:
                 time = hop.departure + hop.compute_flow_time(allocation.size)
                 ready_times[hop.window] = max(time, ready_times.get(hop.window, 0))
 
-    def _must_wait(self, route: Route, bundle: BundleRange, expiry: int) -> bool:
-        """Handle a route through a full neighbor, and a detour from one that is not worthwhile."""
-        now, peer, waiting = self._now, route.next_hop, self._waiting_route
-        hold_end = round_up(now, _FULL_NEIGHBOR_PERIOD) + _FULL_NEIGHBOR_PERIOD
-        is_full = bundle.holding.traffic_class in self._router.neighbors[peer].full_classes
-        if is_full and peer not in self.full_hops:
-            # Whichever can send first takes the bundles: this neighbor, or a detour.
-            self.full_hops.append(peer)
-            self.allocations.append(Allocation(route, bundle, expiry, UNLIMITED, self.finder.basis))
-            self._waiting_route = waiting or route
-            self.finder.ready_times[get_node_key(peer)] = hold_end
-            self.finder.basis = BASIS_NEIGHBOR_FULL
-            self.valid_until = hold_end
-            return True
-        if waiting is None or (not is_full and len(route.hops) <= len(waiting.hops)):
-            return False
-        # A longer route would take other routes' storage, so it needs a deadline at risk.
-        fill_count = 1 + (self._queue.size - self._offset) // waiting.hops[0].storage
-        wait = fill_count * (max(waiting.arrival, hold_end) - now)
-        last_expiry = self._queue.get_last_range().get_due_time()
-        if (
-            2 * wait < min(last_expiry, self._router.plan_end) - now
-            and 2 * (max(route.arrival, hold_end) - now) < expiry - now
-        ):
-            self._offset = self._queue.size
-            return True
-        return False
+    def _await_credit(self, route: Route, bundle: BundleRange, expiry: int) -> None:
+        """Offer the queue to a full neighbor. It or a detour takes the bundles, whichever can."""
+        hold_end = round_up(self._now, _FULL_NEIGHBOR_PERIOD) + _FULL_NEIGHBOR_PERIOD
+        self.full_hops.append(route.next_hop)
+        self.allocations.append(Allocation(route, bundle, expiry, UNLIMITED, self.finder.basis))
+        self.finder.ready_times[get_node_key(route.next_hop)] = hold_end
+        self.finder.basis = BASIS_NEIGHBOR_FULL
+        self.valid_until = hold_end
 
     def _finish_plan(self) -> None:
         queue, allocations = self._queue, self.allocations
