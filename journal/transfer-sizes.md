@@ -75,7 +75,8 @@ and fewer in one. On 30 nodes of another seed, the base sizes took 75 s, stated 
 Periodic flows have no series: their submissions share a header per fragment, which keeps an overloaded source small.
 
 Not built: series in the ledger. It still has a record per fragment, so its format, its readers and the audit are unchanged.
-Those records are now most of the cost of a run in 1 MB bundles.
+On node processes, with start-up and audit, three plans of 40 nodes and 0.4 TB in 1 MB bundles took 33, 26 and 33 CPU seconds
+instead of 108, 54 and 107, and 15, 10 and 12 with derived bundles. Most of that difference is probably the ledger and its audit.
 
 ## Frames
 
