@@ -80,6 +80,7 @@ class Forwarder:
         self._delivery = delivery
         self._states = routing.neighbors
         self._period: int = routing.settings.ltp.aggregation_time
+        self._max_period: int = self._period * routing.settings.ltp.max_aggregation_periods
         self._min_slack = MIN_SLACK_PERIODS * self._period
         self._pending: dict[int, RangeList] = {}  # by QUEUED_* reason
         self._lapses: dict[int, Lapse] = {}  # by time
@@ -167,6 +168,24 @@ class Forwarder:
         """Route all waiting bundles on the new plan."""
         self.router = router
         self._submit_bound_ranges()
+
+    def replace_forwarder(self, previous: Forwarder) -> None:
+        """Take the next hops and all waiting bundles of `previous`, which has another router."""
+        ranges = previous.withdraw_ranges()
+        self.hops, self.changed_hops = previous.hops, previous.changed_hops
+        self._queue_count = previous._queue_count
+        for bundle_range in sort_for_routing(ranges):
+            bundle_range.lead_time = 0
+            self.submit_range(bundle_range, QUEUED_RETRY)
+
+    def withdraw_ranges(self) -> list[BundleRange]:
+        """Put all waiting bundles on the work list, and return it. No other call may follow."""
+        self._submit_bound_ranges()
+        for lapse in self._lapses.values():
+            lapse.cancel()
+        for hop in self.hops.values():
+            hop.busy_until = 0
+        return [found for pending in self._pending.values() for found in pending.list_ranges()]
 
     def _submit_bound_ranges(self) -> None:
         """Add every range that is held, or bound to a next hop, to the work list."""
@@ -271,7 +290,10 @@ class Forwarder:
         # Flushing at multiples of the period makes coupled nodes work in the same rounds.
         time = round_up(now, self._period)
         is_urgent = time > deadline or slack < self._min_slack
-        return now if is_urgent or queue.priority == EXPEDITED else time
+        if is_urgent or queue.priority == EXPEDITED:
+            return now
+        max_period = min(self._max_period, slack // MIN_SLACK_PERIODS)
+        return queue.extend_wait(time, self._period, max_period)
 
     def _record_arrival(
         self, bundle_range: BundleRange, assignment: Assignment, arrival: int, reason: int
