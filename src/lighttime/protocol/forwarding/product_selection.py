@@ -44,22 +44,22 @@ def _list_products(ranges: list[BundleRange], plan_end: int) -> list[_Product]:
     products: list[_Product] = []
     fragmented: dict[tuple[int, int], _Product] = {}
     for bundle_range in ranges:
-        holding, first = bundle_range.holding, bundle_range.first
+        holding, first = bundle_range.holding, bundle_range.get_sequence()
         if bundle_range.is_speculative:  # its first copy has probably arrived
             continue
         is_bound = bundle_range.decision is not None
         if is_bound or not (holding.is_fragment and holding.is_registered):  # or a placeholder
             products.append(_create_product(bundle_range, plan_end, is_bound))
             continue
-        for sequence in range(first, first + bundle_range.count):
+        for sequence in range(first, first + bundle_range.count_submissions()):
             product = fragmented.get((holding.stream, sequence))
             if product is None:
                 expiry = min(plan_end, holding.get_expiry(sequence))
                 product = _Product(holding.priority, expiry, sequence, holding.total_length)
                 fragmented[holding.stream, sequence] = product
                 products.append(product)
-            product.length += holding.length
-            product.size += bundle_range.encoded_size
+            product.length += holding.length * (bundle_range.count if holding.is_series else 1)
+            product.size += bundle_range.measure_first_submission()
             product.ranges.append(bundle_range)
     return sorted(products, key=_get_expiry)
 
@@ -71,7 +71,8 @@ def _select_excess(
 
     As in the Moore-Hodgson algorithm, products are added by expiry. If one does not fit, either it
     is removed, or earlier ones are: first those with the largest share of their bytes at this
-    node, whose removal wastes the least elsewhere, and then those with the least slack.
+    node, whose removal wastes the least elsewhere, and then those with the least slack. The share
+    of a product that can still meet a deadline counts half.
     """
     volumes = [capacity.measure_volume(item.expiry, item.length) for item in products]
     # By index: the load after that product from which not all later ones fit.
@@ -85,6 +86,8 @@ def _select_excess(
             load = max(load, min(volumes[index], load + product.size))
             continue
         negated_share = -product.length / product.total_length
+        if product.ranges and product.ranges[0].lead_time:
+            negated_share /= 2
         removed: list[tuple[float, int]] = []
         new_load, loss = load + product.size, 0
         while new_load > volumes[index] and heap and heap[0][0] <= negated_share:
@@ -153,5 +156,6 @@ class ProductSelection:
                 ]
             for product in excess:
                 for other in product.ranges:
-                    ranges += other.holding.select_ranges(product.sequence, product.sequence + 1)
+                    holding, end = other.holding, product.sequence + 1
+                    ranges += [other] if holding.is_series else holding.select_ranges(end - 1, end)
         return ranges
