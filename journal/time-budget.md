@@ -1,4 +1,47 @@
 # Where the time goes
 
-**Question for a borrowed machine.** Where does the time of a whole 1,000-node week go, and how far is it from the limit?
-The development machine is never idle for the five minutes of one run, so one 32-core machine answers this.
+**Question.** Where does the time of a whole 1,000-node week go, and how far is it from the limit?
+
+**Method.** `benchmarks/time_budget.py` samples `/proc` and the run's shared memory from outside. One run each, seed 301, on an idle
+VM with 32 virtual EPYC cores (16 physical ones). Every byte was delivered, and the audit passed. A run uses one machine, because more
+[do not speed up a week](scale-out.md), so the "machines" below are its 1,000 node processes.
+
+A borrowed 32-core machine was tried first. Its 24 GB of free disk were full at day 6.95 of the week: 14 GB of stores, 4.3 GB of frame logs,
+4.4 GB of ledger and audit files. Its host also stole 5% to 20% of the time. Only the `perf` shares below are from it.
+
+## Before the work on wake-ups and events (28627833)
+
+| | `multihomed`, a week | `constellation`, a day | `mars-relay`, a day | `solar-system`, a day | `multihomed`, 6 h, real payloads | Halcyon, a week |
+|---|---|---|---|---|---|---|
+| **Wall time, s** | **530** | 186 | 153 | 97 | 94 | 10.2 |
+| **Limit, s** | **242** | 26 | 43 | | | |
+| Started: half, 90%, last | 10.9, 11.3, 11.3 | 13.0, 13.7, 13.9 | 12.3, 12.7, 12.7 | 10.2, 10.4, 10.4 | 12.5, 14.5, 14.7 | 2.3 |
+| Replayed | 504.3, 504.3, 504.3 | 168.5, 168.7, 168.7 | 140.4 | 85.4 | 83.8, 84.0, 84.3 | 8.3 |
+| Closed | 505.4, 505.4, 505.4 | 169.3, 170.8, 170.8 | 142.2 | 86.2, 86.9, 86.9 | 88.3, 89.3, 89.6 | 8.3 |
+| Audited | 530.5 | 186.1 | 152.7 | 96.6 | 94.0 | 10.2 |
+| Cores in the replay: user | 60% | 45% | 46% | 54% | 20% | 20% |
+| Kernel | 13% | 12% | 9% | 11% | 11% | 1% |
+| Waiting for the disk | 0.4% | 1% | 0.6% | 0.5% | 8% | 0.1% |
+| Idle | 26% | 27% | 39% | 30% | 45% | 79% |
+| Stolen by the VM's host | 1% | 15% | 6% | 4% | 17% | 0% |
+| Nodes: runnable | 2.2% | 3.0% | 2.1% | 2.5% | 1.7% | 58% |
+| Granted, without a core | 2.9% | 3.4% | 1.3% | 1.2% | 0.9% | 0% |
+| Waiting for other nodes | 94.9% | 93.5% | 96.4% | 96.4% | 97.4% | 42% |
+| Grants, millions; CPU µs each | 42.1; 246 | 8.4; 360 | 4.9; 436 | 4.7; 322 | 1.3; 649 | 0.2; 164 |
+| CPU of the busiest node, s | 225 | 19 | 63 | 32 | 17 | 6 |
+| Furthest behind, share of samples | Four roots, 44% | None over 3% | Two complexes, 34% | Four centers, 40% | Four roots, 30% | Two rovers, 34% |
+| Memory; written to disk, GB | 16.0; 40.6 | 16.3; 8.5 | 15.1; 6.7 | 12.9; 5.5 | 13.6; 21.8 | 0.2 written |
+
+**The limit** is that of the chain of dependent events: a recorded trace, scheduled on 32 cores with warm events and no cost for a wake-up, runs at 2,500x
+(`multihomed`), 3,300x (`constellation`) and 2,000x (`mars-relay`). The other limits of the week are lower. The events' CPU time, about 2,100 s
+in-process, is 66 s on 32 cores. No node is as slow as the chain, but `root1` is close.
+
+**Sending** is small. In ten seconds of `perf` samples of all cores, `send`, `recv` and `epoll` had 3%, binding to cores 3%, other
+scheduling 4%, the clock reads of polling 7%, and syncs and writes 0.6%.
+
+**There is no tail.** Nodes advance together, so the last one finishes with the others. The tail is inside each plan second instead: all
+nodes wait for a hub, which has more work, or on `constellation` for whichever node searches a route. The 99th percentile of a grant was not measured.
+
+**What follows.** The nodes mostly wait for each other, and a grant costs five times its events. Half of 0.3.0's time, about 120 s, is
+below the limit, so no scheduler reaches it. It needs fewer and cheaper events at the hubs as well as cheaper wake-ups. Start-up leaves
+four fifths of the cores idle, and is a third of a six-hour run.
