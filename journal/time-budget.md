@@ -3,7 +3,7 @@
 **Question.** Where does the time of a whole 1,000-node week go, and how far is it from the limit?
 
 **Method.** `benchmarks/time_budget.py` samples `/proc` and the run's shared memory from outside. One run each, seed 301, on an idle
-VM with 32 virtual EPYC cores (16 physical ones). Every byte was delivered, and the audit passed. A run uses one machine, because more
+VM with 32 virtual EPYC cores. Every byte was delivered, and the audit passed. A run uses one machine, because more
 [do not speed up a week](scale-out.md), so the "machines" below are its 1,000 node processes.
 
 A borrowed 32-core machine was tried first. Its 24 GB of free disk were full at day 6.95 of the week: 14 GB of stores, 4.3 GB of frame logs,
@@ -42,6 +42,6 @@ scheduling 4%, the clock reads of polling 7%, and syncs and writes 0.6%.
 **There is no tail.** Nodes advance together, so the last one finishes with the others. The tail is inside each plan second instead: all
 nodes wait for a hub, which has more work, or on `constellation` for whichever node searches a route. The 99th percentile of a grant was not measured.
 
-**What follows.** The nodes mostly wait for each other, and a grant costs five times its events. Half of 0.3.0's time, about 120 s, is
-below the limit, so no scheduler reaches it. It needs fewer and cheaper events at the hubs as well as cheaper wake-ups. Start-up leaves
+**What follows.** The nodes mostly wait for each other, and a grant costs five times its events. 0.3.0 is as fast on six hours, so half of
+its time is about 265 s, which leaves a scheduler almost nothing above the limit. It needs fewer and cheaper events at the hubs as well as cheaper wake-ups. Start-up leaves
 four fifths of the cores idle, and is a third of a six-hour run.
