@@ -7,7 +7,10 @@ import numpy as np
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.aggregation import TYPICAL_HEADER_SIZE
-from lighttime.protocol.ltp.parameters import BLOCK_GROWTH_DIVISOR, BLOCK_GROWTH_TABLE
+from lighttime.protocol.ltp.parameters import (
+    BLOCK_GROWTH_DIVISOR,
+    BLOCK_GROWTH_TABLE,
+)
 from lighttime.protocol.routing.graph import MAX_VOLUME, build_graph_tables
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.bundle_sizes import derive_bundle_sizes
