@@ -2,6 +2,8 @@
 
 from bisect import bisect_right
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import CLIENT_STREAM
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.encoder import get_trailer_size
@@ -20,6 +22,7 @@ def is_client_bundle(header: Header) -> bool:
     return get_stream_kind(header.stream) == CLIENT_STREAM
 
 
+@mypyc_attr(acyclic=True)
 class BlockLayout:
     """Client payloads are always real; generated payloads only if `generates_payloads`."""
 

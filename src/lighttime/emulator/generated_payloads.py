@@ -4,7 +4,6 @@ from collections.abc import Callable
 from typing import Final
 
 from lighttime.emulator.pattern import generate_payloads, get_pad, locate_payloads
-from lighttime.emulator.payload_index import allocate_buffer
 from lighttime.ledger.schema import LOST_DAMAGED
 from lighttime.protocol.bp.header import Header
 from lighttime.store.interface import Buffer
@@ -34,13 +33,12 @@ class GeneratedPayloads:
     def __init__(
         self,
         write_range: Callable[[int, Buffer], None],
-        read_into: Callable[[int, memoryview], None],
+        read_range: Callable[[int, int], memoryview],
         on_regeneration: Callable[[int, int, int], None],
     ) -> None:
         self._write_range = write_range
-        self._read_into = read_into
+        self._read_range = read_range
         self._on_regeneration = on_regeneration
-        self._buffer = memoryview(b"")
         self._pad = get_pad()
         self._pad_view = memoryview(self._pad)
 
@@ -72,14 +70,10 @@ class GeneratedPayloads:
         self.write_bundles(header, first, count, position)
 
     def _match_pad(self, pad_ranges: list[tuple[int, int]], position: int) -> bool:
-        if not self._buffer:
-            self._buffer = allocate_buffer(_READ_SIZE)
         for start, end in pad_ranges:
             while start < end:
                 size = min(end - start, _READ_SIZE)
-                data = self._buffer[:size]
-                self._read_into(position, data)
-                if not self._pad.startswith(data, start):
+                if not self._pad.startswith(self._read_range(position, size), start):
                     return False
                 start += size
                 position += size
@@ -89,8 +83,7 @@ class GeneratedPayloads:
         self, header: Header, first: int, count: int, position: int, gaps: tuple[int, ...]
     ) -> bool:
         expected = b"".join(generate_payloads(header, first, count))
-        data = allocate_buffer(len(expected))
-        self._read_into(position, data)
+        data = bytearray(self._read_range(position, len(expected)))
         for base in range(0, len(data), header.length):
             for index in range(0, len(gaps), 2):
                 gap = slice(base + gaps[index], base + gaps[index + 1])

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
+from mypy_extensions import mypyc_attr
 
 from lighttime.emulator.payload_units import ByteAddressing
 from lighttime.plan.model import Flow
@@ -41,6 +42,7 @@ def _list_extents(bounds: list[int]) -> list[tuple[int, int]]:
     ]
 
 
+@mypyc_attr(acyclic=True)
 class _PendingRange:
     """Bundles `first:end` of `header`, for which consecutive changes are applied at once."""
 

@@ -33,8 +33,8 @@ from lighttime.store.interface import PayloadRange
 MAX_NODE_COUNT: Final = 32
 _RECEIVE_SIZE: Final = 1 << 20
 _MAX_BATCH_COUNT: Final = 256
-# Events run ahead of the thread by at most this many intervals of that many bytes.
-_MAX_LEAD_COUNT: Final = 16
+# Events run ahead of the thread by at most this many bytes, which it completes in intervals.
+_MAX_LEAD_SIZE: Final = 256_000_000
 _LEAD_INTERVAL_SIZE: Final = 16_000_000
 
 _logger: Final = logging.getLogger(__name__)
@@ -91,7 +91,8 @@ class PayloadMover:
         self._call_count = 0
         self._barrier_count = 0  # `_call_count` at the last `create_barrier`
         self._interval_size = 0
-        self._intervals: deque[Future[None]] = deque()
+        self._intervals: deque[tuple[Future[None], int]] = deque()  # each with its size
+        self._lead_size = 0  # of `_intervals`
         self._error: Exception | None = None
         threading.Thread(target=self._run_batches, daemon=True).start()
 
@@ -235,10 +236,13 @@ class PayloadMover:
     def _limit_lead(self, written_size: int) -> None:
         self._interval_size += written_size
         if self._interval_size >= _LEAD_INTERVAL_SIZE:
+            self._intervals.append((self._submit_barrier(), self._interval_size))
+            self._lead_size += self._interval_size
             self._interval_size = 0
-            self._intervals.append(self._submit_barrier())
-            if len(self._intervals) > _MAX_LEAD_COUNT:
-                self._intervals.popleft().result()
+            while self._lead_size > _MAX_LEAD_SIZE:
+                completion, size = self._intervals.popleft()
+                completion.result()
+                self._lead_size -= size
         elif len(self._batch.operations) >= _MAX_BATCH_COUNT:
             self._submit_batch()
 

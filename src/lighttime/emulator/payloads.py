@@ -13,6 +13,8 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.emulator.block_layout import BlockLayout, is_client_bundle
 from lighttime.emulator.frame import Frame, PayloadPieces
 from lighttime.emulator.generated_payloads import GeneratedPayloads, InboundBytes
@@ -51,6 +53,7 @@ class Spool(InboundBytes):
         self.layout: BlockLayout | None = None
 
 
+@mypyc_attr(acyclic=True)
 class _ExportedRange:
     """Converted bundles `first:end` of a block, between which it may have those of other flows."""
 
@@ -60,6 +63,7 @@ class _ExportedRange:
         self.location_index = 0  # in `Outbound.locations`
 
 
+@mypyc_attr(acyclic=True)
 class Outbound:
     """The pinned locations of an outbound block, and the parts of its payloads in the file."""
 
@@ -256,9 +260,12 @@ class Payloads(PayloadPort):
 
     def read_outbound(self, session: int, ranges: list[int]) -> memoryview:
         """Return `ranges` of the concatenated real payloads of an open export."""
+        file_ranges = self._outbound[session].locate_ranges(ranges)
+        if len(file_ranges) == 1:
+            return self.store.copy_payload(*file_ranges[0])
         data = allocate_buffer(measure_ranges(ranges))
         filled = 0
-        for position, size in self._outbound[session].locate_ranges(ranges):
+        for position, size in file_ranges:
             self.store.read_payload(position, data[filled : filled + size])
             filled += size
         return data
@@ -405,7 +412,7 @@ class Payloads(PayloadPort):
 
     def _create_generator(self) -> GeneratedPayloads:
         write_range = partial(self.store.write_payload, mirrored=False)
-        return GeneratedPayloads(write_range, self.store.read_payload, self._on_regeneration)
+        return GeneratedPayloads(write_range, self.store.copy_payload, self._on_regeneration)
 
     def _create_spool(self, peer: int, session: int, size: int) -> Spool:
         spool = self._spools[peer, session] = Spool(peer, self.allocate_staging(size), size)

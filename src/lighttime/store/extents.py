@@ -1,9 +1,8 @@
 """Best-fit allocation of byte ranges in the payload file."""
 
-import heapq
+from bisect import bisect_left, insort
+from heapq import heappop, heappush
 from typing import Final, Protocol
-
-from sortedcontainers import SortedList
 
 _ADDRESS_SPACE_SIZE: Final = 1 << 59
 MIN_BACKING_SIZE: Final = 64 << 10
@@ -28,7 +27,9 @@ class FreeRanges:
         self.total_size = 0
         self._ends_by_start: dict[int, int] = {}
         self._starts_by_end: dict[int, int] = {}
-        self._by_size = SortedList()
+        self._starts_by_size: dict[int, dict[int, None]] = {}  # each in the order of insertion
+        # The ascending keys of that. n distinct sizes take n * n / 2 bytes, so the list is short.
+        self._sizes: list[int] = []
 
     def add_range(self, position: int, size: int) -> None:
         start = self._starts_by_end.get(position, position)
@@ -39,15 +40,20 @@ class FreeRanges:
             self._remove_range(position + size)
         self._ends_by_start[start] = end
         self._starts_by_end[end] = start
-        self._by_size.add((end - start, start))
+        starts = self._starts_by_size.get(end - start)
+        if starts is None:
+            starts = self._starts_by_size[end - start] = {}
+            insort(self._sizes, end - start)
+        starts[start] = None
         self.total_size += end - start
 
     def take_range(self, size: int) -> int:
         """Remove `size` bytes from the smallest range that fits; return their position or -1."""
-        index = self._by_size.bisect_left((size, 0))
-        if index == len(self._by_size):
+        index = bisect_left(self._sizes, size)
+        if index == len(self._sizes):
             return -1
-        start: int = self._by_size[index][1]
+        starts = self._starts_by_size[self._sizes[index]]
+        start = starts.popitem()[0]
         remainder = self._remove_range(start) - size
         if remainder:
             self.add_range(start + size, remainder)
@@ -57,13 +63,21 @@ class FreeRanges:
         """Return the ranges as (position, size)."""
         return [(start, end - start) for start, end in self._ends_by_start.items()]
 
+    def get_size_before(self, end: int) -> int:
+        """Return the size of the range that ends at `end`, or 0."""
+        return end - self._starts_by_end.get(end, end)
+
     def get_largest_size(self) -> int:
-        return self._by_size[-1][0] if self._by_size else 0
+        return self._sizes[-1] if self._sizes else 0
 
     def _remove_range(self, start: int) -> int:
         end = self._ends_by_start.pop(start)
         del self._starts_by_end[end]
-        self._by_size.remove((end - start, start))
+        starts = self._starts_by_size[end - start]
+        starts.pop(start, None)
+        if not starts:
+            del self._starts_by_size[end - start]
+            del self._sizes[bisect_left(self._sizes, end - start)]
         self.total_size -= end - start
         return end - start
 
@@ -88,6 +102,7 @@ class ExtentAllocator:
         self._backing = backing
         # Small extents are cut from this range, which has storage, without a search.
         self._slab_position = self._slab_size = 0
+        self._growth_end = 0  # the next growth usually continues here
         self._claims: set[tuple[int, int]] = set()
         self._backed = FreeRanges()
         self._unbacked = FreeRanges()
@@ -133,12 +148,15 @@ class ExtentAllocator:
             return 0
         position = self._take_from_slab(size) if size <= _MAX_SLAB_EXTENT_SIZE else -1
         if position < 0:
+            position = self._backed.take_range(size)
+        if position < 0 and self._slab_size:
             self._return_slab()
             position = self._backed.take_range(size)
-        if position < 0:
-            growth_size = max(size, min(self.used_size // 2, MAX_GROWTH_SIZE))
+        while position < 0:
+            missing_size = size - self._backed.get_size_before(self._growth_end)
+            growth_size = max(missing_size, min(self.used_size // 2, MAX_GROWTH_SIZE))
             growth_size += -growth_size % MIN_BACKING_SIZE
-            if not self._grow_backing(growth_size) and not self._grow_backing(size):
+            if not self._grow_backing(growth_size) and not self._grow_backing(missing_size):
                 return -1
             position = self._backed.take_range(size)
         self.used_size += size
@@ -147,15 +165,15 @@ class ExtentAllocator:
     def free_extent(self, position: int, size: int, ticket: int) -> None:
         """Free an extent as soon as the commit `ticket` is durable."""
         if size:
-            heapq.heappush(self._deferred, (ticket, position, size))
+            heappush(self._deferred, (ticket, position, size))
 
     def reclaim_extents(self, durable_ticket: int) -> None:
         """Make the extents freed up to `durable_ticket` reusable."""
         deferred = self._deferred
         while deferred and deferred[0][0] <= durable_ticket and not self.is_recovering:
-            ticket, position, size = heapq.heappop(deferred)
+            ticket, position, size = heappop(deferred)
             while deferred and deferred[0][:2] == (ticket, position + size):
-                size += heapq.heappop(deferred)[2]
+                size += heappop(deferred)[2]
             if position < self._protected_size:
                 self._protected.append((position, size))
             else:
@@ -168,7 +186,8 @@ class ExtentAllocator:
 
     def trim_backing(self, spare_size: int) -> None:
         """Release the storage of free ranges, largest first, down to `spare_size` bytes."""
-        self._return_slab()
+        if self._backed.total_size + self._slab_size > spare_size:
+            self._return_slab()
         while self._backed.total_size > spare_size:
             excess_size = self._backed.total_size - spare_size
             size = min(self._backed.get_largest_size(), max(excess_size, MAX_GROWTH_SIZE))
@@ -198,6 +217,7 @@ class ExtentAllocator:
             return False
         if self._backing.reserve_range(position, size):
             self._backed.add_range(position, size)
+            self._growth_end = position + size
             return True
         self._release_range(position, size)  # the reservation may have partly succeeded
         return False

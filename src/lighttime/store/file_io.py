@@ -123,14 +123,6 @@ def write_range(fd: int, offset: int, data: Buffer) -> None:
         wait_for_space(partial(_attempt_write, fd, offset, data))
 
 
-def write_parts(fd: int, offset: int, parts: list[Buffer], size: int) -> None:
-    """Like `write_range` for the `size` bytes of `parts`."""
-    with contextlib.suppress(OSError):  # `write_range` handles the same error
-        if os.pwritev(fd, parts, offset) == size:
-            return
-    write_range(fd, offset, b"".join(parts))
-
-
 def read_padded(fd: int, offset: int, target: memoryview, *, raises_errors: bool = False) -> bool:
     """Fill `target` from `offset`. Return False if that took zeros.
 

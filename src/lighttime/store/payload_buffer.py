@@ -22,11 +22,14 @@ class PayloadBuffer:
         self._cached = memoryview(b"")  # the read-ahead bytes `_cached_start:_cached_end`
         self._cached_start = self._cached_end = 0
         self._read_end = -1
+        self._sequential_size = 0  # of the consecutive reads up to `_read_end`
 
     def write_range(self, position: int, data: Buffer) -> None:
         size = len(data)
         if position < self._cached_end and self._cached_start < position + size:
             self._cached_end = 0
+        if position <= self._read_end < position + size:
+            self._sequential_size = 0  # the reads follow the writes, so nothing lies ahead
         if position != self._pending_end:
             self.flush_writes()
             self._pending_start = position
@@ -46,23 +49,29 @@ class PayloadBuffer:
             target[:] = self.read_range(position, size)
         else:
             self.flush_writes()
-            file_io.read_padded(self._fd, position, target)
+            try:
+                read_size = os.preadv(self._fd, (target,), position)
+            except OSError:  # `read_padded` handles the same error
+                read_size = 0
+            if read_size < size:
+                file_io.read_padded(self._fd, position, target)
 
     def read_range(self, position: int, size: int) -> memoryview:
         """Return read-only bytes, with zeros beyond the end of the file."""
         end = position + size
         is_sequential = position == self._read_end and size <= _MAX_COPIED_SIZE
-        self._read_end = end
+        ahead_size = min(self._sequential_size, _READ_AHEAD_SIZE) if is_sequential else 0
+        self._read_end, self._sequential_size = end, ahead_size + size
         if position < self._cached_start or end > self._cached_end:
             self.flush_writes()
             try:
-                data = os.pread(self._fd, _READ_AHEAD_SIZE if is_sequential else size, position)
+                data = os.pread(self._fd, size + ahead_size, position)
             except OSError:  # `read_padded` handles the same error
                 target = memoryview(bytearray(size))
                 file_io.read_padded(self._fd, position, target)
                 return target.toreadonly()
             view = memoryview(data.ljust(size, b"\0"))
-            if not is_sequential:
+            if not ahead_size:
                 return view
             self._cached = view
             self._cached_start = position
@@ -75,6 +84,11 @@ class PayloadBuffer:
     def flush_writes(self) -> None:
         if self._pending:
             size = self._pending_end - self._pending_start
-            file_io.write_parts(self._fd, self._pending_start, self._pending, size)
+            try:
+                written_size = os.pwritev(self._fd, self._pending, self._pending_start)
+            except OSError:  # `write_range` handles the same error
+                written_size = 0
+            if written_size < size:
+                file_io.write_range(self._fd, self._pending_start, b"".join(self._pending))
             self._pending = []
             self._pending_start = self._pending_end
