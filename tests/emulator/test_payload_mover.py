@@ -93,6 +93,20 @@ def test_verification_skips_exactly_the_gaps():
         assert executor.submit(verify_green_bundles).result() == [(SIZE, 1, LOST_DAMAGED)]
 
 
+def measure_lead(size):
+    """Return the bytes that are still unwritten when the call for `size` bytes returns."""
+    header = Header(0, 0, 1, 1, 1, 0, 1, 1, 0, 1, 1, total_length=size, offset=0, length=size)
+    with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile() as file:
+        mover = PayloadMover(file.fileno(), Path(directory), 0)
+        mover.write_bundles(header, 0, 1, 0)
+        return size - os.fstat(file.fileno()).st_size
+
+
+def test_events_wait_for_a_bundle_that_exceeds_the_lead():
+    with ProcessPoolExecutor(1, get_context("fork")) as executor:
+        assert executor.submit(measure_lead, 257_000_000).result() == 0
+
+
 def test_kills_damage_no_payload_and_change_no_result(tmp_path, monkeypatch):
     contacts = both_ways("a", "b", 0, 50_000, 1e6, 0.02, 0.01)
     contacts += both_ways("b", "c", 0, 50_000, 1e6, 40, 0.01)

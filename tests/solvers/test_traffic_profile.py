@@ -33,5 +33,7 @@ def test_relay_peak_includes_the_copies_that_await_a_signal():
     contacts += [("c", "b", 0, 200), ("c", "b", 700, 2000)]
     forecast = forecast_storage(*sample_plan(contacts, [make_flow("a", "c", count=1000)]))
     source_peak, relay_peak, _ = forecast.peak_bytes
-    assert source_peak < 5000 and 500_000 <= relay_peak < 800_000
+    delayed_size = 120_000  # the flow's bytes in one `custody_signal_delay`
+    assert 0 <= source_peak - delayed_size < 5000
+    assert 500_000 <= relay_peak - delayed_size < 800_000
     assert forecast.throughput_bytes == pytest.approx([1e6] * 3)

@@ -1,3 +1,4 @@
+import os
 import random
 
 from lighttime.store.payload_buffer import PayloadBuffer
@@ -28,3 +29,24 @@ def test_reads_and_the_flushed_file_match_all_writes(tmp_path):
                 assert data == expected[position : position + size]
         buffer.flush_writes()
     assert path.read_bytes() == expected
+
+
+def test_only_reads_of_a_backlog_read_ahead(tmp_path, monkeypatch):
+    read_sizes, pread = [], os.pread
+
+    def record_read(fd, size, position):
+        read_sizes.append(size)
+        return pread(fd, size, position)
+
+    monkeypatch.setattr(os, "pread", record_read)
+    positions = range(0, 1_000_000, 1000)
+    with (tmp_path / "payload").open("w+b") as file:
+        buffer = PayloadBuffer(file.fileno())
+        for position in positions:
+            buffer.write_range(position, bytes(1000))
+            buffer.read_range(position, 1000)
+        assert read_sizes == [1000] * len(positions)
+        read_sizes.clear()
+        for position in positions:
+            buffer.read_range(position, 1000)
+        assert len(read_sizes) < 25

@@ -25,6 +25,7 @@ class RouteSample(NamedTuple):
     sent_share: float  # the part of `share` for which the senders have airtime
     links: IntArray  # the fewest that open before the earliest arrival
     waits: IntArray  # the total wait for contacts, up to each link
+    signal_delay: int  # for which each sender may keep its copy after the next hop has one
 
 
 class StorageForecast(NamedTuple):
@@ -103,7 +104,8 @@ def sample_routes(plan: Plan, settings: Settings) -> list[RouteSample]:
         capacity = capacities[plan.link_source[links]].min(initial=offered[flow.source.node])
         share = step / widths[row]
         sent_share = share * capacity / offered[flow.source.node]
-        samples.append(RouteSample(flow, share, sent_share, links, waits))
+        signal_delay = settings.custody_signal_delay
+        samples.append(RouteSample(flow, share, sent_share, links, waits, signal_delay))
     return samples
 
 
@@ -117,7 +119,7 @@ def forecast_storage(plan: Plan, samples: list[RouteSample]) -> StorageForecast:
         addressed[flow.destination.node] += flow.count_bytes(plan.end)
     is_used = np.zeros(len(plan.link_source), dtype=np.bool_)
     destination_sizes = np.zeros(node_count)
-    for flow, share, sent_share, links, _ in samples:
+    for flow, share, sent_share, links, _, _ in samples:
         size = sent_share * flow.count_bytes(plan.end)
         nodes = np.append(flow.source.node, plan.link_destination[links])
         relays = nodes[1:-1]
@@ -142,5 +144,8 @@ def forecast_storage(plan: Plan, samples: list[RouteSample]) -> StorageForecast:
     traffic = NodeTraffic(starts, ends, lifetimes, sent, np.ones(node_count))
     peaks = estimate_peak_charges(plan, rows, traffic)
     budgets = np.array([node.storage_bytes for node in plan.nodes])
-    peaks = np.minimum(np.hypot(_PEAK_FACTOR * peaks, largest), np.minimum(throughput, budgets))
+    signal_delay = max((sample.signal_delay for sample in samples), default=0) // MILLISECOND
+    unsignalled = sent * signal_delay / (ends - starts).clip(max(1, signal_delay))
+    peaks = np.hypot(_PEAK_FACTOR * peaks, largest) + unsignalled
+    peaks = np.minimum(peaks, np.minimum(throughput, budgets))
     return StorageForecast(sampled / throughput.clip(1), throughput, peaks)
