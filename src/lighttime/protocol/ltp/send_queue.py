@@ -2,6 +2,8 @@
 
 from librt import vecs
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.plan.constants import CONTROL, NEVER
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import DataTransmission, Transmission
@@ -11,6 +13,7 @@ from lighttime.protocol.ltp.retry import Request
 from lighttime.protocol.timers import Timer
 
 
+@mypyc_attr(free_list_len=1)
 class ControlTransmission(Transmission):
     """A control segment. Its departure starts the timer of `request`."""
 
