@@ -79,14 +79,15 @@ class TableRing:
         self._capacity: int = max(length, _TABLES_PER_TARGET * max_length)
         self._base: int = 1 + target_count * _KEYS_PER_TARGET
         self._lock: AbstractContextManager[object] = lock or threading.Lock()
-        flags = mmap.MAP_PRIVATE if lock is None else mmap.MAP_SHARED
+        self._is_shared = lock is not None
+        flags = mmap.MAP_SHARED if self._is_shared else mmap.MAP_PRIVATE
         self._array = _map_array(self._base + self._capacity, flags)
         self._elements = self._array.data
         self._elements[0] = 2 * self._capacity  # so that position 0 counts as overwritten
 
     def find_table(self, target: int, key: int) -> tuple[IntArray, int]:
         """Return a table and its position, or (NO_TABLE, 0)."""
-        position = self._elements[1 + target * _KEYS_PER_TARGET + key % _KEYS_PER_TARGET]
+        position: int = self._elements[1 + target * _KEYS_PER_TARGET + key % _KEYS_PER_TARGET]
         start = self._base + position % self._capacity + _HEADER_LENGTH
         if not self.is_intact(position) or self._elements[start - 2] != key:
             return NO_TABLE, 0
@@ -98,8 +99,10 @@ class TableRing:
 
     def is_intact(self, position: int) -> bool:
         """Return whether all reads so far of the table at `position` were valid."""
-        fence_memory()
-        return self._elements[0] - position <= self._capacity
+        if self._is_shared:  # otherwise the interpreter lock orders the threads' accesses
+            fence_memory()
+        end: int = self._elements[0]
+        return end - position <= self._capacity
 
     def add_table(self, target: int, key: int, table: IntArray) -> None:
         length = _HEADER_LENGTH + len(table)
@@ -163,7 +166,7 @@ class CostTables:
             return NO_TABLE, 0
         target = 2 * destination + index
         # The targets' epochs are staggered, so that their tables are not all due at once.
-        duration = self._durations[target]
+        duration: int = self._durations[target]
         phase = duration // _PHASE_COUNT * (target * _PHASE_STEP % _PHASE_COUNT)
         epoch = (time + phase) // duration
         key = 2 * epoch + int(is_distant)

@@ -1,9 +1,12 @@
 """Route search over the shared contact graph."""
 
+import threading
 from typing import Final
+from weakref import WeakValueDictionary
 
 import numpy as np
 from librt.strings import BytesWriter, write_i64_le
+from mypy_extensions import mypyc_attr
 
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER
 from lighttime.plan.model import IntArray
@@ -13,7 +16,7 @@ from lighttime.protocol.routing.kernel import search_route
 from lighttime.protocol.routing.primitives import WORKSPACE_FULL, WORKSPACE_WIDTH
 
 _LITTLE_ENDIAN_INT64: Final = np.dtype("<i8")
-_NO_FORECAST: Final = np.empty((2, 0), dtype=np.int64)
+_NO_FORECAST: Final = view_read_only(np.empty((2, 0), dtype=np.int64))
 _NO_RESTRICTIONS: Final = view_read_only(np.empty((0, 2), dtype=np.int64))
 # The kernel holds the interpreter lock, so all searches of a process can use one workspace.
 # Only the rows that a search has used take memory.
@@ -39,21 +42,50 @@ def _encode_restrictions(ready_times: dict[int, int]) -> IntArray:
     return np.ndarray((len(ready_times), 2), _LITTLE_ENDIAN_INT64, writer.getvalue())
 
 
+@mypyc_attr(weakrefs=True)
+class SearchTables:
+    """The views of `tables` and the scratch array that the routers of one thread share.
+
+    In a process with many nodes, those of a single node would be in no cache.
+    """
+
+    def __init__(self, tables: dict[str, IntArray], processing_delay: int) -> None:
+        self._arrays = list(tables.values())  # their identities are the key of this instance
+        self.windows = view_read_only(tables["windows"])
+        self.links = view_read_only(tables["links"])
+        self.nodes = view_read_only(tables["nodes"])
+        self.outbound = view_read_only(tables["outbound"])
+        self.node_labels = np.empty(2 * self.nodes.shape[1], dtype=np.int64)
+        self.cost_tables = CostTables(tables, processing_delay) if "targets" in tables else None
+        # Flat views, whose items are read without a call into NumPy.
+        self.window_items = self.windows.reshape(-1).data
+        self.receivers = self.links[RECEIVER].data
+
+
+_search_tables: Final[WeakValueDictionary[tuple[int, ...], SearchTables]] = WeakValueDictionary()
+
+
+def _get_search_tables(tables: dict[str, IntArray], processing_delay: int) -> SearchTables:
+    key = (threading.get_ident(), processing_delay, *map(id, tables.values()))
+    shared = _search_tables.get(key)
+    if shared is None:
+        shared = _search_tables[key] = SearchTables(tables, processing_delay)
+    return shared
+
+
 class RouteSearch:
     """Finds the route with the least sum of arrival time, hop costs and airtime."""
 
     def __init__(
         self, tables: dict[str, IntArray], processing_delay: int, uses_forecast: bool = False
     ) -> None:
-        self.windows = view_read_only(tables["windows"])
-        self.links = view_read_only(tables["links"])
-        self.nodes = view_read_only(tables["nodes"])
-        self.forecast = view_read_only(tables["forecast"] if uses_forecast else _NO_FORECAST)
+        self._shared = shared = _get_search_tables(tables, processing_delay)
+        self.windows = shared.windows
+        self.links = shared.links
+        self.nodes = shared.nodes
+        self.forecast = view_read_only(tables["forecast"]) if uses_forecast else _NO_FORECAST
         self.processing_delay = processing_delay
         self._window_count: int = self.windows.shape[1]
-        self._outbound = view_read_only(tables["outbound"])
-        self._node_labels = np.empty(2 * self.nodes.shape[1], dtype=np.int64)
-        self._cost_tables = CostTables(tables, processing_delay) if "targets" in tables else None
 
     def find_route(
         self,
@@ -78,7 +110,8 @@ class RouteSearch:
         restrictions = _NO_RESTRICTIONS
         if ready_times:
             restrictions = _encode_restrictions(ready_times)
-        cost_tables, workspace = self._cost_tables, _WORKSPACE
+        shared = self._shared
+        cost_tables, workspace = shared.cost_tables, _WORKSPACE
         table: IntArray = NO_TABLE
         position, is_distant = 0, lookahead > MAX_LOOKAHEAD
         while True:
@@ -88,12 +121,12 @@ class RouteSearch:
                 self.windows,
                 self.links,
                 self.nodes,
-                self._outbound,
+                shared.outbound,
                 self.forecast,
                 restrictions,
                 table,
                 workspace,
-                self._node_labels,
+                shared.node_labels,
                 source,
                 destination,
                 time,
@@ -107,7 +140,7 @@ class RouteSearch:
             if position and cost_tables is not None and not cost_tables.ring.is_intact(position):
                 continue
             if hop_count != WORKSPACE_FULL:
-                return arrival, self._node_labels[:hop_count].tolist()
+                return arrival, shared.node_labels[:hop_count].tolist()
             workspace = np.empty((8 * len(workspace), WORKSPACE_WIDTH), dtype=np.int64)
 
     def find_first_hop(
@@ -130,7 +163,13 @@ class RouteSearch:
         return self.find_route(source, destination, time, ready_times=ready_times)[0]
 
     def get_receiver(self, window: int) -> int:
-        return self.links.item(RECEIVER, self.windows.item(LINK, window))
+        return self.get_link_receiver(self.get_window_field(LINK, window))
+
+    def get_link_receiver(self, link: int) -> int:
+        return self._shared.receivers[link]
+
+    def get_window_field(self, field: int, window: int) -> int:
+        return self._shared.window_items[field * self._window_count + window]
 
     def get_link_key(self, link: int) -> int:
         """Return the key of `ready_times` that restricts `link`."""
