@@ -80,7 +80,7 @@ def find_residual_state(node: EmulatedNode) -> Iterator[str]:
             ("export cancellations", span.exports.cancellations.requests),
             ("import cancellations", span.imports.cancellations.requests),
             ("transfers", neighbor.transfers.transfers),
-            ("bytes in flight", any(neighbor.back_pressure.credit._in_flight.values())),
+            ("bytes in flight", len(neighbor.back_pressure.credit._in_flight)),
             ("backlog", neighbor.hop.queues or any(neighbor.hop.state.backlog)),
         ]
     return (name for name, is_used in resources if is_used)

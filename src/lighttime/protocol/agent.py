@@ -124,7 +124,9 @@ class Agent:
 
     def receive_batch(self, peer: int, link: int, arrival: int, batch: Batch) -> int:
         """Process segments from `link` and return how many of their data bytes were redundant."""
-        neighbor = self.neighbors.get(peer)
+        neighbor = self._last_neighbor
+        if neighbor is None or neighbor.peer != peer:
+            neighbor = self.neighbors.get(peer)
         if neighbor is None:
             if is_passive(batch):
                 return 0  # after a restart; a new neighbor would start timers

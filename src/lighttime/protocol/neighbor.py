@@ -73,6 +73,7 @@ class Neighbor:
             LinkScheduler(transmitter, self.hop, aggregator, self.transfers)
             for transmitter in span.transmitters
         ]
+        self._single_link = self._links[0] if len(self._links) == 1 else None
         self._interruptions = InterruptionMonitor(span, self.transfers, forwarder)
         self._eviction = EvictionPeer(
             span, self.signals, self._advertiser, self.back_pressure, self.transfers, forwarder
@@ -81,11 +82,11 @@ class Neighbor:
         services.signal_relay.spans[peer] = span
 
     def serve_links(self) -> None:
-        # A lone link sees the work that it causes itself, so that needs no second pass.
-        queue = self.span.queue
-        is_lone = queue.needs_service = len(self._links) == 1
-        if is_lone:
-            self._links[0].serve()
+        # A single link sees the work that it causes itself, so that needs no second pass.
+        queue, link = self.span.queue, self._single_link
+        queue.needs_service = link is not None
+        if link is not None:
+            link.serve()
             queue.needs_service = False
         else:
             serve_parallel_links(self._links)

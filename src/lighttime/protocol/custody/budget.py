@@ -83,6 +83,9 @@ class StorageBudget:
         self._source = ClassAccount()
         self._local = ClassAccount()
         self.accounts = {SOURCE_CLASS: self._source, LOCAL_CLASS: self._local}
+        # The latest account in transit: one bundle's admission looks it up several times.
+        self._cached_class = SOURCE_CLASS
+        self._cached_account = self._source
         self.expedited_reserve = 0  # kept free for the expedited bundles that neighbors hold
         self.expedited_charge = 0  # of the largest of those; submissions leave only this
         self.shares: dict[int, int] = {}  # by class
@@ -173,7 +176,7 @@ class StorageBudget:
         self._open_account(traffic_class).blocked_count += count
 
     def get_usage(self, storage_class: int) -> int:
-        return self.accounts.get(storage_class, _EMPTY_ACCOUNT).usage
+        return self._get_account(storage_class).usage
 
     def measure_space(
         self, storage_class: int, is_expedited: bool, charge: int, used: int, credit: int = 0
@@ -183,7 +186,7 @@ class StorageBudget:
         This is the only admission rule: for submissions, received blocks and bundles, and credit.
         `credit` is what the class may add regardless of the shares, because it was advertised.
         """
-        account, source = self.accounts.get(storage_class, _EMPTY_ACCOUNT), self._source
+        account, source = self._get_account(storage_class), self._source
         usage = account.usage
         source_floor = source.measure_unused(source.floor)
         free_size = self.capacity - used
@@ -279,11 +282,22 @@ class StorageBudget:
         if is_expedited_class(storage_class):
             self._unused_expedited_floors += floor_change
 
-    def _open_account(self, storage_class: int) -> ClassAccount:
+    def _get_account(self, storage_class: int) -> ClassAccount:
+        """Return the account of `storage_class`, or `_EMPTY_ACCOUNT`."""
         if storage_class == SOURCE_CLASS:
             return self._source
-        account = self.accounts.get(storage_class)
-        if account is None:
+        if storage_class == LOCAL_CLASS:
+            return self._local
+        if storage_class != self._cached_class:
+            account = self.accounts.get(storage_class)
+            if account is None:
+                return _EMPTY_ACCOUNT
+            self._cached_class, self._cached_account = storage_class, account
+        return self._cached_account
+
+    def _open_account(self, storage_class: int) -> ClassAccount:
+        account = self._get_account(storage_class)
+        if account is _EMPTY_ACCOUNT:
             account = self.accounts[storage_class] = ClassAccount()
         return account
 

@@ -1,5 +1,9 @@
 """A sender's estimate of the space at a neighbor."""
 
+from librt import vecs
+from librt.vecs import vec
+from mypy_extensions import i64
+
 from lighttime.plan.constants import UNLIMITED
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.classes import get_class_destination, is_expedited_class
@@ -19,7 +23,8 @@ class StorageCredit:
         # The neighbor grants this reservation whenever it is at most half full.
         self.max_block_charge = budget.scarcity_level
         self._advertised: Credit | None = None
-        self._in_flight: dict[int, int] = {}  # bytes by traffic class
+        # Pairs of a traffic class and its bytes. A dictionary would box both at every change.
+        self._in_flight = vec[i64]()
         self._flight_size = 0  # of all classes
         self._borrowed_size = 0  # the part of that which needs the neighbor's shared space
         self.claimed_size = 0  # of a granted claim; other bundles get only the credit beyond it
@@ -33,8 +38,10 @@ class StorageCredit:
         size = self._get_class_size(credit, traffic_class)
         free_size = credit.free_size - self._flight_size
         shared_size = min(size, credit.default_sizes[0])
-        borrowed_size = self._borrowed_size - self._measure_borrowed(traffic_class)
-        size -= self._in_flight.get(traffic_class, 0)
+        index = self._find_class(traffic_class)
+        flight_size: int = self._in_flight[index + 1] if index < len(self._in_flight) else 0
+        borrowed_size = self._borrowed_size - self._measure_borrowed(traffic_class, flight_size)
+        size -= flight_size
         if free_size == self.capacity:
             size = max(size, charge)
         size = min(free_size, size - min(shared_size, borrowed_size))
@@ -62,13 +69,20 @@ class StorageCredit:
 
     def add_in_flight(self, traffic_class: int, size: int) -> None:
         """Change the unsignalled bytes of `traffic_class` by `size`, which may be negative."""
-        if self.capacity < UNLIMITED:
-            self._flight_size += size
-            self._borrowed_size -= self._measure_borrowed(traffic_class)
-            size += self._in_flight.pop(traffic_class, 0)
-            if size:
-                self._in_flight[traffic_class] = size
-                self._borrowed_size += self._measure_borrowed(traffic_class)
+        if self.capacity >= UNLIMITED:
+            return
+        pairs, index = self._in_flight, self._find_class(traffic_class)
+        if index == len(pairs):
+            pairs = vecs.append(vecs.append(pairs, traffic_class), 0)
+        previous_size: int = pairs[index + 1]
+        pairs[index + 1] = previous_size + size
+        self._flight_size += size
+        self._borrowed_size -= self._measure_borrowed(traffic_class, previous_size)
+        self._borrowed_size += self._measure_borrowed(traffic_class, previous_size + size)
+        if not pairs[index + 1]:
+            pairs[index], pairs[index + 1] = pairs[-2], pairs[-1]
+            pairs = vecs.pop(vecs.pop(pairs)[0])[0]
+        self._in_flight = pairs
 
     def apply_advertisement(self, credit: Credit | None) -> None:
         previous_size = self.capacity if self._advertised is None else self._advertised.free_size
@@ -76,14 +90,24 @@ class StorageCredit:
         self._advertised = credit
         self._borrowed_size = 0
         if credit is not None:
-            self._borrowed_size = sum([self._measure_borrowed(key) for key in self._in_flight])
+            pairs = self._in_flight
+            for index in range(0, len(pairs), 2):
+                self._borrowed_size += self._measure_borrowed(pairs[index], pairs[index + 1])
 
-    def _measure_borrowed(self, traffic_class: int) -> int:
+    def _find_class(self, traffic_class: i64) -> i64:
+        """Return the index of `traffic_class` in `_in_flight`, or the length of that."""
+        pairs = self._in_flight
+        index: i64 = 0
+        while index < len(pairs) and pairs[index] != traffic_class:
+            index += 2
+        return index
+
+    def _measure_borrowed(self, traffic_class: int, flight_size: int) -> int:
         credit = self._advertised
         if credit is None:
             return 0
         exclusive_size = self._get_class_size(credit, traffic_class) - credit.default_sizes[0]
-        return max(0, self._in_flight.get(traffic_class, 0) - max(0, exclusive_size))
+        return max(0, flight_size - max(0, exclusive_size))
 
     def _get_class_size(self, credit: Credit, traffic_class: int) -> int:
         is_local = get_class_destination(traffic_class) == self._peer

@@ -19,12 +19,14 @@ class Direction:
         self._measured_delay = 0
         self.excess_delay = 0
         self._cursors: list[ContactCursor] = []
+        self._single_cursor: ContactCursor | None = None  # if there is exactly one link
         self.last_end = 0  # the end of the last contact
         self.last_reply_times: list[int] = []  # per link, one round trip after its last contact
         self.load_contacts(context.plan.contacts)
 
     def load_contacts(self, table: ContactTable) -> None:
         self._cursors = [ContactCursor(table, link) for link in self._links]
+        self._single_cursor = self._cursors[0] if len(self._cursors) == 1 else None
         self.last_end = 0
         self.last_reply_times = []
         for link in self._links:
@@ -38,19 +40,32 @@ class Direction:
 
         Any open link may carry it, so the slowest of the first links to open counts.
         """
+        if self._single_cursor is not None:
+            return self._find_link_arrival(self._single_cursor, time)
         first_departure = arrival = NEVER
         for cursor in self._cursors:
-            cursor.seek(time)
+            candidate = self._find_link_arrival(cursor, time)
             departure = max(time, cursor.start)
-            if departure <= first_departure and departure < NEVER:
-                candidate = departure + cursor.delay + self.excess_delay
-                candidate += compute_airtime(self._allowance, cursor.rate)
+            if departure <= first_departure:
                 arrival = candidate if departure < first_departure else max(arrival, candidate)
                 first_departure = departure
         return arrival
 
+    def _find_link_arrival(self, cursor: ContactCursor, time: int) -> int:
+        cursor.seek(time)
+        departure = max(time, cursor.start)
+        if departure >= NEVER:
+            return NEVER
+        airtime = compute_airtime(self._allowance, cursor.rate)
+        return departure + cursor.delay + self.excess_delay + airtime
+
     def find_window(self, time: int) -> tuple[int, int]:
-        return find_next_window(self._cursors, time)
+        cursor = self._single_cursor
+        if cursor is None:
+            return find_next_window(self._cursors, time)
+        cursor.seek(time)
+        start = max(time, cursor.start)
+        return (start, cursor.window_end) if start < NEVER else (NEVER, NEVER)
 
     def find_contact(self, time: int) -> ContactCursor | None:
         """Return the slowest of the first contacts to be open from `time` on."""
@@ -79,7 +94,9 @@ class Direction:
         return self._measured_delay
 
     def measure_delay(self, link: int, departure: int, arrival: int) -> None:
-        cursor = self._cursors[self._links.index(link) if self.has_parallel_links else 0]
+        cursor = self._single_cursor
+        if cursor is None:
+            cursor = self._cursors[self._links.index(link)]
         cursor.seek(departure - 1)
         self._measured_delay = arrival - departure
         self.excess_delay = max(0, self._measured_delay - cursor.delay)

@@ -62,7 +62,9 @@ class SendQueue:
         self._last_control: ControlTransmission | None = None
         self.has_urgent_control = False  # a control segment may not wait for the end of a burst
         self.sender_count = 0
+        # By priority, unless `_single_sender` is the only one. Most blocks find the queue empty.
         self._senders: list[list[DataSender]] = [[], [], [], []]
+        self._single_sender: DataSender | None = None
 
     def request_service(self) -> None:
         """Have the queue examined at the end of the current event."""
@@ -95,6 +97,17 @@ class SendQueue:
 
     def add_sender(self, sender: DataSender, is_resumed: bool) -> None:
         """Queue `sender` behind those with an equal key or, if `is_resumed`, ahead of them."""
+        if not self.sender_count:
+            self._single_sender = sender
+        else:
+            if self._single_sender is not None:
+                self._insert_sender(self._single_sender, False)
+                self._single_sender = None
+            self._insert_sender(sender, is_resumed)
+        self.sender_count += 1
+        self.request_service()
+
+    def _insert_sender(self, sender: DataSender, is_resumed: bool) -> None:
         senders = self._senders[sender.priority]
         key = sender.key if is_resumed else sender.key + 1
         low = 0
@@ -106,15 +119,19 @@ class SendQueue:
             else:
                 high = middle
         senders.insert(low, sender)
-        self.sender_count += 1
-        self.request_service()
 
     def remove_sender(self, sender: DataSender) -> None:
-        self._senders[sender.priority].remove(sender)
+        if sender is self._single_sender:
+            self._single_sender = None
+        else:
+            self._senders[sender.priority].remove(sender)
         self.sender_count -= 1
 
     def find_sender(self, priority: int, type_bit: int) -> DataSender | None:
         """Return the first sender at `priority` that may use the link type `type_bit`."""
+        single = self._single_sender
+        if single is not None:
+            return single if single.priority == priority and single.link_mask & type_bit else None
         if self.sender_count:
             for sender in self._senders[priority]:
                 if sender.link_mask & type_bit:
