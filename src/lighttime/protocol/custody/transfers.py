@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import (
     QUEUED_CUSTODY_TIMEOUT,
     QUEUED_SESSION_CANCELLED,
@@ -32,7 +34,7 @@ from lighttime.protocol.ltp.events import (
 from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.messages import REASON_SYSTEM, REASON_USER
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.ranges import count_up_to, covers_prefix, find_missing, find_present
+from lighttime.protocol.ranges import covers_prefix, find_missing, find_present
 from lighttime.protocol.timers import Timer
 
 # Unanswered queries after which an overdue transfer is retransmitted regardless.
@@ -49,6 +51,7 @@ def can_wait(context: Context, bundle_range: BundleRange, arrival: int) -> bool:
     return arrival < expiry - (expiry - context.now) // LIFETIME_RESERVE_DIVISOR
 
 
+@mypyc_attr(free_list_len=1)
 class SentRange:
     """The bundles of one block entry, whose custody identifiers are `first_id:end_id`."""
 
@@ -434,7 +437,6 @@ class TransferTable:
         self.signal_delay: int = self.context.settings.custody_signal_delay
         self.expedited = ExpeditedTransfers(span, signals)
         self.transfers: list[Transfer] = []
-        self._custody_ids: list[int] = []
         self._closed_count = 0  # among `transfers`
         self._is_applying_signal = False
         self._arrivals: dict[tuple[int, int, int], int] = {}
@@ -450,7 +452,6 @@ class TransferTable:
         """
         transfer = Transfer(self, self._next_custody_id)
         self.transfers.append(transfer)
-        self._custody_ids.append(transfer.custody_id)
         for bundle_range in ranges:
             self._next_custody_id += bundle_range.count
         transfer.start(ranges, key, deadline, needs_storage)
@@ -495,11 +496,10 @@ class TransferTable:
         if self._closed_count * COMPACTION_DIVISOR > len(self.transfers):
             self._closed_count = 0
             self.transfers = [transfer for transfer in self.transfers if not transfer.is_closed]
-            self._custody_ids = [transfer.custody_id for transfer in self.transfers]
         self.update_first_open_id()
 
     def update_first_open_id(self) -> None:
-        index = count_up_to(self._custody_ids, self.signals.first_open_id - 1)
+        index = self._count_transfers(self.signals.first_open_id - 1)
         transfers = self.transfers
         while index < len(transfers) and transfers[index].is_abandoned:
             index += 1
@@ -507,19 +507,32 @@ class TransferTable:
             transfers[index].custody_id if index < len(transfers) else self._next_custody_id
         )
 
+    def _count_transfers(self, custody_id: int) -> int:
+        """Return how many of `transfers` start at or before `custody_id`."""
+        transfers = self.transfers
+        low, high = 0, len(transfers)
+        while low < high:
+            middle = (low + high) >> 1
+            if transfers[middle].custody_id <= custody_id:
+                low = middle + 1
+            else:
+                high = middle
+        return low
+
     def _apply_dispositions(self, ranges: list[int], is_accepted: bool) -> bool:
         has_changed = False
         for bound in range(0, len(ranges), 2):
             first_id = ranges[bound]
             end_id = ranges[bound + 1]
-            left = max(0, count_up_to(self._custody_ids, first_id) - 1)
-            for transfer in self.transfers[left : count_up_to(self._custody_ids, end_id - 1)]:
-                has_changed |= transfer.apply_disposition(first_id, end_id, is_accepted)
+            transfers = self.transfers
+            left = max(0, self._count_transfers(first_id) - 1)
+            for index in range(left, self._count_transfers(end_id - 1)):
+                has_changed |= transfers[index].apply_disposition(first_id, end_id, is_accepted)
         return has_changed
 
     def _apply_scope(self, scope_start: int, named_end: int, created: int) -> None:
         last_start_time = created - self.span.round_trip.inbound.get_delay() // 2
-        index = max(0, count_up_to(self._custody_ids, scope_start) - 1)
+        index = max(0, self._count_transfers(scope_start) - 1)
         while index < len(self.transfers) and self.transfers[index].start_time < last_start_time:
             self.transfers[index].apply_scope(scope_start, named_end, created)
             index += 1

@@ -58,7 +58,7 @@ class SearchTables:
         self.node_labels = np.empty(2 * self.nodes.shape[1], dtype=np.int64)
         self.cost_tables = CostTables(tables, processing_delay) if "targets" in tables else None
         # Flat views, whose items are read without a call into NumPy.
-        self.window_items = self.windows.reshape(-1).data
+        self.window_items: memoryview = self.windows.reshape(-1).data
         self.receivers = self.links[RECEIVER].data
 
 
