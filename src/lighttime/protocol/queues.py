@@ -2,6 +2,8 @@
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import STATE_AT_DESTINATION
 from lighttime.protocol.custody.holdings import BundleRange, RangeOwner
 
@@ -18,6 +20,7 @@ def _precedes(first: BundleRange, second: BundleRange) -> bool:
     return first.queue_order < second.queue_order
 
 
+@mypyc_attr(free_list_len=1)
 class _Chunk:
     """Consecutive ranges of a queue, and their encoded bytes."""
 

@@ -70,6 +70,7 @@ class SentRange:
         return SentRange(self.holding, first_id - self.custody_offset, self.depth, first_id, end_id)
 
 
+@mypyc_attr(free_list_len=1)
 class Transfer(Timer):
     """One block of bundles. Once abandoned, it remains for a day to accept a late signal.
 

@@ -113,9 +113,9 @@ class Forwarder:
         while self._due_lapses:
             self._submit_lapsed(self._due_lapses.pop())
         while self._pending:
-            reason = next(iter(self._pending))
+            reason, pending = self._take_pending()
             outbound: list[BundleRange] = []
-            for bundle_range in self._pending.pop(reason).list_ranges():
+            for bundle_range in pending.list_ranges():
                 bundle_range.move_to(None)
                 if bundle_range.holding.destination != self.context.node:
                     outbound.append(bundle_range)
@@ -230,6 +230,13 @@ class Forwarder:
     def _route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
         """Put `ranges`, which have no owner, into queues."""
         raise NotImplementedError
+
+    def _take_pending(self) -> tuple[int, RangeList]:
+        """Remove the oldest work list. Compiled code would call `next` and `pop` by name."""
+        for reason, pending in self._pending.items():
+            del self._pending[reason]
+            return reason, pending
+        raise KeyError("no work list is pending")
 
     def _submit_lapsed(self, lapse: Lapse) -> None:
         del self._lapses[lapse.time]

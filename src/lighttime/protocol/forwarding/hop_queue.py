@@ -157,7 +157,8 @@ class HopQueue:
         """Withdraw an assignment and its queue."""
         queue = assignment.queue
         assignment.cancel()
-        self.queues.pop(queue, None)
+        if queue in self.queues:  # compiled code calls `dict.pop` by name
+            del self.queues[queue]
         if queue.priority == EXPEDITED:
             self._expedited.pop(queue, None)
         # A transmitter may be idle because this queue had precedence, or did not fit its contact.

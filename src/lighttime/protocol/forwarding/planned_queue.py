@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import QUEUED_ADDITIONAL_HOP, QUEUED_RETRY, STATE_NO_ROUTE
 from lighttime.plan.constants import EXPEDITED, HOUR, NEVER, SECOND
 from lighttime.plan.cursor import compute_airtime
@@ -29,6 +31,11 @@ _DISPLACEMENT_SLACK_DIVISOR: Final = 16
 _MAX_ROUTE_AGE: Final = HOUR  # released bookings can make another route cheaper
 _LATE_DELAY_DIVISOR: Final = 8  # a late bundle awaits a plan for at most 1/n of its lead time
 _COPY_RETRY_TIME: Final = 10 * SECOND  # between plans while a second copy awaits a booking
+_MASK_WIDTH: Final = 61  # compiled code would box more bits
+
+
+def _get_node_bit(node: int) -> int:
+    return 1 << node % _MASK_WIDTH
 
 
 class _Review(Timer):
@@ -92,6 +99,7 @@ class PlannedQueue(ClassQueue):
         self.full_hops: list[int] = []
         self.searched_route: Route | None = None  # the cheapest one at the latest search
         self.route_expiry = 0  # until when plans may reuse it
+        self._receiver_mask = 0  # a Bloom filter of the nodes on the routes, and `avoided_nodes`
         self._valid_until = NEVER
         self._review = _Review(key)
 
@@ -133,6 +141,12 @@ class PlannedQueue(ClassQueue):
         first = assignments[0].allocation
         route = first.route
         self.avoided_nodes = plan.finder.avoided_nodes
+        self._receiver_mask = 0
+        for node in self.avoided_nodes:
+            self._receiver_mask |= _get_node_bit(node)
+        for assignment in assignments:
+            for hop in assignment.allocation.route.hops:
+                self._receiver_mask |= _get_node_bit(hop.receiver)
         self.departure_limit = first.departure_limit
         if not plan.has_reused_route:
             is_cheapest = first.basis in (BASIS_CHEAPEST, BASIS_VISITED) and not self.avoided_nodes
@@ -149,6 +163,8 @@ class PlannedQueue(ClassQueue):
 
     def depends_on(self, sender: int, receiver: int) -> bool:
         """Return whether the plan uses the hop from `sender`, or avoids any, into `receiver`."""
+        if not self._receiver_mask & _get_node_bit(receiver):
+            return False
         for assignment in self.planned:
             for hop in assignment.allocation.route.hops:
                 if hop.receiver == receiver and hop.sender == sender:
@@ -191,6 +207,7 @@ class PlannedQueue(ClassQueue):
         self.schedule.set_timer(self._review, min(self.plan_time, self.find_review_time()))
 
 
+@mypyc_attr(free_list_len=1)
 class RouteAssignment(Assignment):
     def __init__(self, queue: PlannedQueue, hop: HopQueue, allocation: Allocation) -> None:
         super().__init__(queue, hop)

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.queues import RangeQueue
@@ -33,6 +35,7 @@ _GROWTH_DIVISOR: Final = 8
 _FULL_NEIGHBOR_PERIOD: Final = 30 * MINUTE
 
 
+@mypyc_attr(free_list_len=1)
 class Allocation(Volume):
     """`size` bytes of a class may take `route`, if they expire at `min_expiry` or later."""
 
@@ -66,6 +69,7 @@ class Allocation(Volume):
         )
 
 
+@mypyc_attr(free_list_len=1)
 class ClassPlan:
     """The allocations for the non-empty `queue`, most preferred first.
 

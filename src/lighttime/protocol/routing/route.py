@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.plan.constants import MILLISECOND, NEVER, UNLIMITED
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.routing import graph
@@ -17,6 +19,7 @@ _MIN_PRUNE_COUNT: Final = 64
 _MAX_RELEASED_COUNT: Final = 32  # bookings of one window that hold only sent bytes
 
 
+@mypyc_attr(free_list_len=1)
 class RouteHop(GraphWindow):
     """One window of a route, and when the route's first bundle is projected to use it."""
 
@@ -43,6 +46,7 @@ class RouteHop(GraphWindow):
         return self.end + self.compute_airtime(self.tail)
 
 
+@mypyc_attr(free_list_len=1)
 class Route:
     """A non-empty sequence of windows. `project_bundle` sets its arrival and capacity."""
 

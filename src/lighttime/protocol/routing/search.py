@@ -59,7 +59,7 @@ class SearchTables:
         self.cost_tables = CostTables(tables, processing_delay) if "targets" in tables else None
         # Flat views, whose items are read without a call into NumPy.
         self.window_items: memoryview = self.windows.reshape(-1).data
-        self.receivers = self.links[RECEIVER].data
+        self.receivers: memoryview = self.links[RECEIVER].data
 
 
 _search_tables: Final[WeakValueDictionary[tuple[int, ...], SearchTables]] = WeakValueDictionary()
