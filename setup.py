@@ -1,7 +1,8 @@
 """Compiles the Numba kernels and, if a C compiler is present, the hot modules with mypyc.
 
 The compiled modules give the same results about twice as fast (journal/compilation.md). Editable
-installs are not compiled, nor are builds with LIGHTTIME_COMPILE=0.
+installs are not compiled, nor are builds with LIGHTTIME_COMPILE=0. With GCC and enough cores, the
+C code is compiled twice, for profile-guided optimization; the values `1` and `profile` override that.
 """
 
 import gc
@@ -15,7 +16,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from setuptools import setup
+from setuptools import Extension, setup
 from setuptools.command.build import build
 from setuptools.command.build_ext import build_ext
 
@@ -82,6 +83,13 @@ INTERPRETED_PATTERNS = [
     "protocol/routing/primitives.py",
 ]
 
+# A profile gains 10% to 20%, but doubles the build's CPU time (journal/event-cost.md). With fewer
+# cores than this, that takes over a minute, so it needs LIGHTTIME_COMPILE=profile.
+MIN_PROFILE_CORE_COUNT = 8
+PROFILE_GENERATE_FLAGS = ["-fprofile-generate", "-Wno-error"]
+# With partial training, the functions that only node processes call are still optimized for speed.
+PROFILE_USE_FLAGS = ["-fprofile-use", "-fprofile-partial-training", "-flto=auto", "-fno-plt", "-w"]
+
 
 def list_compiled_modules() -> list[str]:
     return sorted(
@@ -92,10 +100,27 @@ def list_compiled_modules() -> list[str]:
     )
 
 
+def get_compiler_command() -> list[str]:
+    return (os.environ.get("CC") or sysconfig.get_config_var("CC")).split()
+
+
 def can_compile() -> bool:
-    compiler = os.environ.get("CC") or sysconfig.get_config_var("CC")
     header = Path(sysconfig.get_path("include"), "Python.h")
-    return shutil.which(compiler.split()[0]) is not None and header.exists()
+    return shutil.which(get_compiler_command()[0]) is not None and header.exists()
+
+
+def should_use_profile() -> bool:
+    """Return whether a profile is selected, and the compiler supports it: GCC 10 or later."""
+    has_cores = len(os.sched_getaffinity(0)) >= MIN_PROFILE_CORE_COUNT
+    if (os.environ.get("LIGHTTIME_COMPILE") or ("profile" if has_cores else "1")) != "profile":
+        return False
+    source = b"#ifdef __clang__\n#error\n#endif\nint main(void) { return 0; }"
+    with tempfile.TemporaryDirectory() as directory:
+        for flags in (PROFILE_GENERATE_FLAGS, PROFILE_USE_FLAGS):
+            command = [*get_compiler_command(), *flags, "-xc", "-"]
+            if subprocess.run(command, input=source, cwd=directory, capture_output=True).returncode:
+                return False
+    return True
 
 
 def remove_acyclic_trashcans(paths: list[Path]) -> None:
@@ -142,23 +167,48 @@ class ParallelBuild(build_ext):
         super().build_extensions()
 
 
+def replace_flags(extension: Extension, old_flags: list[str], new_flags: list[str]) -> None:
+    """Change the arguments with which `extension` is compiled and linked."""
+    for name in ("extra_compile_args", "extra_link_args"):
+        kept_flags = [flag for flag in getattr(extension, name) if flag not in old_flags]
+        setattr(extension, name, kept_flags + new_flags)
+
+
+def copy_files(source: Path, pattern: str, target: Path) -> None:
+    for path in source.rglob(pattern):
+        target_path = target / path.relative_to(source)
+        target_path.parent.mkdir(exist_ok=True)
+        shutil.copyfile(path, target_path)
+
+
 class BuildWithKernels(build):
     """Adds Numba's cache files. Under another processor or Numba version, they are ignored."""
 
     def run(self) -> None:
-        with tempfile.TemporaryDirectory() as directory:
+        extensions = self.distribution.ext_modules
+        uses_profile = bool(extensions) and should_use_profile()
+        if uses_profile:
+            replace_flags(extensions[0], [], PROFILE_GENERATE_FLAGS)
+            self.get_finalized_command("build_ext").force = True  # the sources may be unchanged
+        with tempfile.TemporaryDirectory() as name:
+            directory, build_directory = Path(name), Path(self.build_lib)
             ignore = shutil.ignore_patterns("__pycache__")
-            shutil.copytree(PACKAGE, Path(directory, PACKAGE.name), ignore=ignore)
+            shutil.copytree(PACKAGE, directory / PACKAGE.name, ignore=ignore)
             command = [sys.executable, "-m", "lighttime.precompile"]
             environment = os.environ | {"NUMBA_CACHE_DIR": ""}
             with subprocess.Popen(command, cwd=directory, env=environment) as process:
                 super().run()
             if process.returncode:
                 raise subprocess.CalledProcessError(process.returncode, command)
-            for path in Path(directory).rglob("*.nb[ic]"):
-                target = Path(self.build_lib, path.relative_to(directory))
-                target.parent.mkdir(exist_ok=True)
-                shutil.copyfile(path, target)
+            if uses_profile:
+                copy_files(build_directory, "*.so", directory)
+                for path in Path(self.build_temp).rglob("*.gcda"):  # of an earlier build
+                    path.unlink()
+                command = [sys.executable, "-m", "lighttime.profile_workload"]
+                subprocess.run(command, cwd=directory, env=environment, check=True)
+                replace_flags(extensions[0], PROFILE_GENERATE_FLAGS, PROFILE_USE_FLAGS)
+                self.get_finalized_command("build_ext").build_extension(extensions[0])
+            copy_files(directory, "*.nb[ic]", build_directory)
 
 
 is_compiled = "bdist_wheel" in sys.argv and os.environ.get("LIGHTTIME_COMPILE") != "0"
@@ -175,6 +225,8 @@ if is_compiled and can_compile():
     )
     gc.freeze()  # collecting mypyc's data at exit takes 20 s
     remove_acyclic_trashcans(list(map(Path, extensions[0].sources)))
+    # Where the processor has fused multiply-add, inlining would otherwise change rounding.
+    replace_flags(extensions[0], [], ["-ffp-contract=off"])
     # The first extension has all the code, which `plan/huge_pages.py` remaps in pages of 2 MiB.
     extensions[0].extra_link_args.append("-Wl,-z,max-page-size=0x200000")
 
