@@ -2,7 +2,8 @@
 
 The compiled modules give the same results about twice as fast (journal/compilation.md). Editable
 installs are not compiled, nor are builds with LIGHTTIME_COMPILE=0. With GCC and enough cores, the
-C code is compiled twice, for profile-guided optimization; the values `1` and `profile` override that.
+C code is compiled twice, for profile-guided optimization. The value `1` compiles it once, and
+`profile` twice, on any number of cores.
 """
 
 import gc

@@ -15,6 +15,7 @@ def list_signatures():
     return {(kernel.__name__, signature) for kernel in kernels for signature in kernel.signatures}
 
 compile_kernels()
+import lighttime.profile_workload
 print(*sys.modules)
 precompiled = list_signatures()
 

@@ -365,7 +365,8 @@ class Plan:
         return range(int(self.link_offsets[node]), int(self.link_offsets[node + 1]))
 
     def get_inbound_links(self, node: int) -> list[int]:
-        return [int(link) for link in np.flatnonzero(self.link_destination == node)]
+        links: list[int] = np.flatnonzero(self.link_destination == node).tolist()
+        return links
 
     def group_links_by_neighbor(
         self, node: int

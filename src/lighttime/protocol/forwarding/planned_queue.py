@@ -99,9 +99,9 @@ class PlannedQueue(ClassQueue):
         self.full_hops: list[int] = []
         self.searched_route: Route | None = None  # the cheapest one at the latest search
         self.route_expiry = 0  # until when plans may reuse it
-        self._receiver_mask = 0  # a Bloom filter of the nodes on the routes, and `avoided_nodes`
         self._valid_until = NEVER
         self._review = _Review(key)
+        self._receiver_mask = 0  # a Bloom filter of the nodes on the routes, and `avoided_nodes`
 
     def get_key(self, bundle_range: BundleRange) -> int:
         return bundle_range.get_first_expiry() - bundle_range.lead_time

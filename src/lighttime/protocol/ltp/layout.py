@@ -50,6 +50,7 @@ def measure_report_body(report: Segment) -> int:
     return size
 
 
+@mypyc_attr(acyclic=True)
 class Transmission:
     """Segments of one session that wait to be radiated in order. This class is one segment."""
 
@@ -91,7 +92,7 @@ class DataFormat:
         self.action_times = vec[i64]()
 
 
-@mypyc_attr(free_list_len=1)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class DataTransmission(Transmission):
     """The data segments that carry `ranges` of a block; the last one is `tail`.
 
@@ -222,7 +223,7 @@ def _find_stretch(stretches: vec[i64], column: int, value: int) -> int:
     return low * _STRETCH_WIDTH
 
 
-@mypyc_attr(free_list_len=1)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Burst:
     """Segments `first:end` of a transmission, radiated back to back from `start` at `rate`."""
 

@@ -1,7 +1,6 @@
 """The segments that wait for a link to one neighbor."""
 
 from librt import vecs
-
 from mypy_extensions import mypyc_attr
 
 from lighttime.plan.constants import CONTROL, NEVER

@@ -35,7 +35,7 @@ _GROWTH_DIVISOR: Final = 8
 _FULL_NEIGHBOR_PERIOD: Final = 30 * MINUTE
 
 
-@mypyc_attr(free_list_len=1)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Allocation(Volume):
     """`size` bytes of a class may take `route`, if they expire at `min_expiry` or later."""
 

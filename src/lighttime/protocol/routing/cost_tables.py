@@ -144,7 +144,7 @@ class CostTables:
     def __init__(
         self, tables: dict[str, IntArray], processing_delay: int, keeps_workspace: bool = False
     ) -> None:
-        self._keeps_workspace = keeps_workspace
+        self.keeps_workspace = keeps_workspace
         self._workspace: IntArray = NO_TABLE
         self.ring = _RINGS.get(id(tables["targets"])) or create_table_ring(tables)
         self._tables = tables
@@ -155,7 +155,7 @@ class CostTables:
 
     def __reduce__(self) -> tuple[object, ...]:
         """A checkpoint omits the cache."""
-        return CostTables, (self._tables, self._processing_delay, self._keeps_workspace)
+        return CostTables, (self._tables, self._processing_delay, self.keeps_workspace)
 
     def get_table(
         self, destination: int, hop_cost: int, time: int, is_distant: bool = False
@@ -204,7 +204,7 @@ class CostTables:
         if length <= len(self._workspace):
             return self._workspace[:length]
         workspace = _map_array(length, mmap.MAP_PRIVATE)
-        if self._keeps_workspace:
+        if self.keeps_workspace:
             self._workspace = workspace
         return workspace
 

@@ -37,6 +37,7 @@ from lighttime.protocol.routing.primitives import (
     find_first_above,
     is_before,
     pop_label,
+    prefetch_item,
     push_label,
 )
 
@@ -45,6 +46,7 @@ from lighttime.protocol.routing.primitives import (
 _DISCOUNT_DIVISOR: Final = 16
 # A hop costs double if less of its pass remains than this plus its airtime: it is easily missed.
 _MIN_SLACK: Final = 10 * SECOND
+_PREFETCH_COUNT: Final = 3  # later windows of a node
 
 # Columns of a label. The first four are its order.
 _COST: Final = 0  # a lower bound for the routes that continue it from _READY_TIME on
@@ -105,6 +107,15 @@ def _are_dominated(
         ):
             return False
     return len(peers) > 0
+
+
+@compile_borrowing_kernel
+def _prefetch_window(windows: IntArray, cost_table: IntArray, receiver: int, window: int) -> None:
+    """Overlap the cache misses of the windows that a label is about to scan."""
+    for field in (RATE, TAIL, LINK):
+        prefetch_item(windows, field * windows.shape[1] + window)
+    if receiver + 1 < len(cost_table):
+        prefetch_item(cost_table, cost_table[receiver + 1])
 
 
 @compile_borrowing_kernel
@@ -198,6 +209,16 @@ def search_route(
             full_time = forecast[FULL_TIME, labels[label, _INBOUND]]
             last_departure = min(deadline, max(time, full_time - 1))
 
+        row = open_row
+        while row >= first_row:
+            if outbound[row, END] <= time:
+                row = outbound[row, SKIP]
+            else:
+                _prefetch_window(windows, cost_table, outbound[row, PEER], outbound[row, WINDOW])
+                row -= 1
+        for row in range(cursor, min(end_row, cursor + _PREFETCH_COUNT)):
+            _prefetch_window(windows, cost_table, outbound[row, PEER], outbound[row, WINDOW])
+
         while True:
             while open_row >= first_row and outbound[open_row, END] <= time:
                 open_row = outbound[open_row, SKIP]
@@ -219,6 +240,11 @@ def search_route(
                     heap_size += 1
                     break
                 cursor += 1
+                ahead = cursor + _PREFETCH_COUNT - 1
+                if ahead < end_row:
+                    _prefetch_window(
+                        windows, cost_table, outbound[ahead, PEER], outbound[ahead, WINDOW]
+                    )
 
             receiver, window = outbound[row, PEER], outbound[row, WINDOW]
             latency = outbound[row, DELAY] + processing_delay

@@ -3,6 +3,7 @@
 from typing import Any, Final
 
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic
 
 from lighttime.plan.model import IntArray
@@ -86,3 +87,25 @@ _emit_fence: Any = intrinsic(_define_fence)
 def fence_memory() -> None:
     """Keep the processor from reordering two loads, or two stores, across this call."""
     _emit_fence()
+
+
+def _define_prefetch(typing_context: object, array: Any, index: Any) -> tuple[Any, Any]:
+    def generate_code(context: Any, builder: Any, signature: object, arguments: Any) -> None:
+        data = context.make_array(array)(context, builder, arguments[0]).data
+        address = builder.bitcast(builder.gep(data, [arguments[1]]), cgutils.voidptr_t)
+        options = [cgutils.int32_t(value) for value in (0, 3, 1)]  # read, all levels, data
+        ir = cgutils.ir
+        prototype = ir.FunctionType(ir.VoidType(), [address.type, *[cgutils.int32_t] * 3])
+        function = cgutils.get_or_insert_function(builder.module, prototype, "llvm.prefetch.p0")
+        builder.call(function, [address, *options])
+
+    return types.void(array, types.int64), generate_code
+
+
+_emit_prefetch: Any = intrinsic(_define_prefetch)
+
+
+@compile_borrowing_kernel
+def prefetch_item(array: IntArray, flat_index: int) -> None:
+    """Start loading an item of a contiguous `array` into the cache. Any index is permitted."""
+    _emit_prefetch(array, flat_index)

@@ -19,7 +19,7 @@ _MIN_PRUNE_COUNT: Final = 64
 _MAX_RELEASED_COUNT: Final = 32  # bookings of one window that hold only sent bytes
 
 
-@mypyc_attr(free_list_len=1)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class RouteHop(GraphWindow):
     """One window of a route, and when the route's first bundle is projected to use it."""
 
@@ -46,7 +46,7 @@ class RouteHop(GraphWindow):
         return self.end + self.compute_airtime(self.tail)
 
 
-@mypyc_attr(free_list_len=1)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Route:
     """A non-empty sequence of windows. `project_bundle` sets its arrival and capacity."""
 
@@ -172,6 +172,7 @@ class Route:
         return int(capacity)
 
 
+@mypyc_attr(acyclic=True)
 class Volume:
     """Bytes on `route`, of which `size` wait at this node and `sent_size` have left.
 
@@ -191,6 +192,7 @@ class Volume:
         return self.priority > priority or (self.priority == priority and self.rank <= rank)
 
 
+@mypyc_attr(acyclic=True)
 class Booking:
     def __init__(self, volume: Volume, hop: RouteHop) -> None:
         self.volume = volume
@@ -225,6 +227,7 @@ def _merge_released(bookings: list[Booking]) -> list[Booking]:
     return [booking for booking in bookings if booking not in removed]
 
 
+@mypyc_attr(acyclic=True)
 class WindowLoad:
     """One node's bookings on a window, by the time at which their first bundle is ready."""
 

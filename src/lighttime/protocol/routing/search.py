@@ -21,6 +21,8 @@ _NO_RESTRICTIONS: Final = view_read_only(np.empty((0, 2), dtype=np.int64))
 # The kernel holds the interpreter lock, so all searches of a process can use one workspace.
 # Only the rows that a search has used take memory.
 _WORKSPACE: Final = np.empty((32768, WORKSPACE_WIDTH), dtype=np.int64)
+# A process with this many routers keeps the workspace of cost tables; a node process does not.
+_MIN_WORKSPACE_USER_COUNT: Final = 32
 
 
 def get_node_key(node: int) -> int:
@@ -57,9 +59,7 @@ class SearchTables:
         self.outbound = view_read_only(tables["outbound"])
         self.node_labels = np.empty(2 * self.nodes.shape[1], dtype=np.int64)
         self.cost_tables = CostTables(tables, processing_delay) if "targets" in tables else None
-        # Flat views, whose items are read without a call into NumPy.
-        self.window_items: memoryview = self.windows.reshape(-1).data
-        self.receivers: memoryview = self.links[RECEIVER].data
+        self.user_count = 0
 
 
 _search_tables: Final[WeakValueDictionary[tuple[int, ...], SearchTables]] = WeakValueDictionary()
@@ -70,6 +70,9 @@ def _get_search_tables(tables: dict[str, IntArray], processing_delay: int) -> Se
     shared = _search_tables.get(key)
     if shared is None:
         shared = _search_tables[key] = SearchTables(tables, processing_delay)
+    shared.user_count += 1
+    if shared.user_count == _MIN_WORKSPACE_USER_COUNT and shared.cost_tables is not None:
+        shared.cost_tables.keeps_workspace = True
     return shared
 
 
@@ -163,13 +166,7 @@ class RouteSearch:
         return self.find_route(source, destination, time, ready_times=ready_times)[0]
 
     def get_receiver(self, window: int) -> int:
-        return self.get_link_receiver(self.get_window_field(LINK, window))
-
-    def get_link_receiver(self, link: int) -> int:
-        return self._shared.receivers[link]
-
-    def get_window_field(self, field: int, window: int) -> int:
-        return self._shared.window_items[field * self._window_count + window]
+        return self.links.item(RECEIVER, self.windows.item(LINK, window))
 
     def get_link_key(self, link: int) -> int:
         """Return the key of `ready_times` that restricts `link`."""
