@@ -1,6 +1,7 @@
 """The route search against an exhaustive enumeration of routes."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import numpy as np
@@ -195,6 +196,18 @@ def test_memory_mapped_tables_need_no_second_compilation(tmp_path):
     for tables in (run_config.routing_tables, load_run_config(tmp_path / "input").routing_tables):
         assert RouteSearch(tables, SECOND).find_route(0, 1, 0) == (2 * SECOND, [0])
     assert len(search_route.signatures) == 1
+
+
+def test_searches_share_views_only_for_the_same_arrays_and_thread():
+    plans = [make_scenario([("a", "b", start, 20)]).plan for start in (0, 5)]
+    tables, later_tables = (graph.build_graph_tables(plan, plan.contacts.rate) for plan in plans)
+    search = RouteSearch(tables, SECOND)
+    assert RouteSearch(tables, SECOND).windows is search.windows
+    with ThreadPoolExecutor(1) as pool:
+        assert pool.submit(RouteSearch, tables, SECOND).result().windows is not search.windows
+    tables.update(later_tables)
+    assert RouteSearch(tables, SECOND).find_route(0, 1, 0) == (7 * SECOND, [0])
+    assert search.find_route(0, 1, 0) == (2 * SECOND, [0])
 
 
 def test_airtime_beyond_64_bits_does_not_wrap_around():

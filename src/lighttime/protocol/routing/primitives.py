@@ -92,11 +92,12 @@ def fence_memory() -> None:
 def _define_prefetch(typing_context: object, array: Any, index: Any) -> tuple[Any, Any]:
     def generate_code(context: Any, builder: Any, signature: object, arguments: Any) -> None:
         data = context.make_array(array)(context, builder, arguments[0]).data
-        address = builder.bitcast(builder.gep(data, [arguments[1]]), cgutils.voidptr_t)
-        options = [cgutils.int32_t(value) for value in (0, 3, 1)]  # read, all levels, data
-        ir = cgutils.ir
-        prototype = ir.FunctionType(ir.VoidType(), [address.type, *[cgutils.int32_t] * 3])
-        function = cgutils.get_or_insert_function(builder.module, prototype, "llvm.prefetch.p0")
+        utilities: Any = cgutils
+        ir, int32_type = utilities.ir, utilities.int32_t
+        address = builder.bitcast(builder.gep(data, [arguments[1]]), utilities.voidptr_t)
+        options = [int32_type(value) for value in (0, 3, 1)]  # read, all cache levels, data
+        prototype = ir.FunctionType(ir.VoidType(), [address.type, *[int32_type] * len(options)])
+        function = utilities.get_or_insert_function(builder.module, prototype, "llvm.prefetch.p0")
         builder.call(function, [address, *options])
 
     return types.void(array, types.int64), generate_code
