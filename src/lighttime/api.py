@@ -11,6 +11,7 @@ from typing import Final, get_args
 import polars as pl
 
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.pass_table import read_passes
 from lighttime.analysis.submission_table import read_submissions
 from lighttime.analysis.summary import Summary, read_summary
 from lighttime.cluster.launch.launcher import Launcher
@@ -91,6 +92,10 @@ class Run:
         """Return one row per submission, with its times, outcome and path."""
         return read_submissions(FinishedRun(self.directory))
 
+    def read_passes(self) -> pl.DataFrame:
+        """Return one row per pass of each link, with its capacity, outage and bytes sent."""
+        return read_passes(FinishedRun(self.directory))
+
     def scan_records(self, kind: str, nodes: str | Iterable[str] | None = None) -> pl.LazyFrame:
         """Return the ledger records of `kind`, such as "deliver", at `nodes` (default: all).
 
@@ -152,6 +157,7 @@ def run_scenario(
     overrides: Mapping[str, object] | None = None,
     hosts: Path | str | None = None,
     in_process: bool = False,
+    job_count: int | None = None,
     preflight: bool = True,
     progress: bool = False,
 ) -> Run:
@@ -192,7 +198,7 @@ def run_scenario(
     return _launch_run(
         run_directory or choose_run_directory(scenario.name),
         lambda launcher: launcher.start_run(
-            run_config, hosts_file, in_process=in_process, preflight=preflight
+            run_config, hosts_file, in_process=in_process, job_count=job_count, preflight=preflight
         ),
         progress,
     )

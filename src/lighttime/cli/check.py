@@ -9,6 +9,7 @@ import typer
 
 from lighttime.cli.options import AssignmentsOption, LoadOption, ScenarioArgument, SettingsOption
 from lighttime.plan.errors import InputError, group_messages
+from lighttime.plan.progress import track_stage
 from lighttime.plan.units import describe_size, parse_duration
 
 if TYPE_CHECKING:
@@ -16,6 +17,8 @@ if TYPE_CHECKING:
     from lighttime.plan.settings import Settings
 
 _MAX_PASS_COUNT = 10
+# Up to this traffic, the ledger is small even if the estimate assumes bundles of the base size.
+_MAX_BASE_ESTIMATE_SIZE = 10**12
 
 
 def _print_resources(
@@ -65,9 +68,11 @@ def check_command(
     from lighttime.scenario.loader import inspect_scenario
     from lighttime.scenario.resolve import build_run_config, resolve_plan
     from lighttime.scenario.traffic_limit import check_traffic_limit, may_exceed_traffic_limit
+    from lighttime.solvers.small_stores import list_small_store_warnings
 
     traffic_end = None if duration is None else parse_duration(duration)
-    scenario, problems = inspect_scenario(scenario_path)
+    with track_stage("reading the scenario"):
+        scenario, problems = inspect_scenario(scenario_path)
     plan, settings = scenario.plan, scenario.settings
     try:
         settings = load_settings(settings_path, assignments or (), base=settings, plan=plan)
@@ -77,12 +82,14 @@ def check_command(
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
     run_plan = plan
-    if (scenario.backlog_lines or may_exceed_traffic_limit(plan)) and not problems:
-        try:  # that limit, and the storage that a backlog takes, depend on the run's fragment sizes
+    is_large = sum(flow.count_bytes(plan.end) for flow in plan.flows) > _MAX_BASE_ESTIMATE_SIZE
+    if (scenario.backlog_lines or is_large or may_exceed_traffic_limit(plan)) and not problems:
+        try:  # that limit, a backlog's storage and the ledger depend on the run's fragment sizes
             run_plan = build_run_config(scenario, settings, duration=traffic_end, load=load).plan
         except InputError as error:
             problems += error.problems
-    with ThreadPoolExecutor(1) as executor:  # NumPy and the route searches release the GIL
+    # NumPy and the route searches release the GIL.
+    with track_stage("checking the routes and the capacity"), ThreadPoolExecutor(1) as executor:
         capacity = None if problems else executor.submit(assess_scenario, scenario, plan, settings)
         revisions, seed = scenario.revisions, scenario.seed
         delivered_size = (
@@ -94,6 +101,8 @@ def check_command(
         )
     for flow in plan.flows:
         warnings += [f"{scenario.locate_flow(flow)}: {text}" for text in flow_warnings[flow.name]]
+    if not (problems or is_delivered):
+        warnings += list_small_store_warnings(plan, settings)
     if capacity:
         assessment, actual = capacity.result()
         text, capacity_warnings = describe_capacity(assessment, delivered_size)

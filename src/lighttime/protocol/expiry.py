@@ -33,7 +33,7 @@ class Expiry:
         self._custodian = custodian
         self._admission = admission
         self._delivery = delivery
-        self._forwarder = forwarder
+        self.forwarder = forwarder
         self._start_time = self._context.now
         # By stream: when a copy that had been forwarded last expired here.
         self._forwarded_expiries: dict[int, int] = {}
@@ -47,10 +47,16 @@ class Expiry:
         if holding.table is not None:  # each RELEASE record must directly precede its EXPIRE
             for sequence in range(holding.table.first, end):
                 holding.select_ranges(sequence, sequence + 1)
+        if holding.is_series:  # a report names one fragment
+            for stored in holding.select_ranges(0, end):
+                for number in range(stored.first, stored.first + stored.count):
+                    holding.select_ranges(number, number + 1)
         for bundle_range in holding.select_ranges(0, end):
             if bundle_range.owner is not None and bundle_range.owner.state == STATE_HANDED_OVER:
                 return
-            if group and group[-1].first + group[-1].count != bundle_range.first:
+            if group and (
+                holding.is_series or group[-1].first + group[-1].count != bundle_range.first
+            ):
                 reports.append(self._replace_with_report(group, RELEASED_EXPIRED))
                 group = []
             group.append(bundle_range)
@@ -59,7 +65,7 @@ class Expiry:
         if holding.ranges:
             self._custodian.schedule_expiry(holding.ranges[0])
         for report in reports:
-            self._forwarder.dispatch_range(report, QUEUED_NEW)
+            self.forwarder.dispatch_range(report, QUEUED_NEW)
 
     def discard_corrupt(self, bundle_range: BundleRange) -> BundleRange:
         """Replace a bundle of an irreparable submission with a report that is not dispatched."""
@@ -76,7 +82,7 @@ class Expiry:
     def _discard_exported(self, header: Header, sequence: int) -> None:
         holding = self._custodian.get_holding(header)
         for bundle_range in holding.select_ranges(sequence, sequence + 1):
-            self._forwarder.dispatch_range(self.discard_corrupt(bundle_range), QUEUED_NEW)
+            self.forwarder.dispatch_range(self.discard_corrupt(bundle_range), QUEUED_NEW)
 
     def _may_have_left(self, bundle_range: BundleRange) -> bool:
         holding = bundle_range.holding
@@ -113,7 +119,7 @@ class Expiry:
             peer, state = bundle_range.get_final_state()
             if state in (STATE_AT_DESTINATION, STATE_HANDED_OVER):
                 self._delivery.discard_expired(bundle_range)
-            self._forwarder.refund_range(bundle_range)
+            self.forwarder.refund_range(bundle_range)
             self._custodian.release_range(bundle_range, reason)
             holding.record_expiry(
                 bundle_range.first,
@@ -127,12 +133,12 @@ class Expiry:
         first = ranges[0].first
         subject = ReportSubject(
             stream=header.stream,
-            first=first,
+            first=ranges[0].get_sequence(),
             count=ranges[-1].first + ranges[-1].count - first,
             source=header.source,
             source_service=header.source_service,
             created=get_creation_time(header, first),
-            fragment=(header.offset, header.length) if header.length < header.total_length else (),
+            fragment=(ranges[0].get_offset(), header.length) if holding.is_fragment else (),
             flags=flags,
         )
         report = Header(

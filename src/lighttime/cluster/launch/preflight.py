@@ -18,6 +18,7 @@ from lighttime.emulator.sync.synchronizer import MAX_STEP_EVENTS
 from lighttime.emulator.unpaced_loop import compute_retained_limit
 from lighttime.plan.arrays import sort_unique
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
+from lighttime.plan.fragments import BASE_BUNDLE_SIZE, get_fragment_limit
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
@@ -38,7 +39,8 @@ _MIN_MIRROR_MEMORY: Final = 1_000_000
 # The rest is fitted to measured runs (journal/resource-estimates.md).
 # A payload file over the bytes that are allocated in it. Up to 1.7 was measured.
 _MAX_FILE_RATIO: Final = 2
-# Ledger records per hop: of a range, of a range that no wait merges with others, and of a byte.
+# Ledger records per hop: of a range, of a range that no wait merges with others, and of a byte in
+# bundles of up to the base size.
 _RANGE_RECORDS: Final = 0.8
 _TRANSFER_RECORDS: Final = 11.5
 _BYTE_RECORDS: Final = 10e-6
@@ -67,7 +69,6 @@ _AUDIT_WORKER_MEMORY: Final = 120_000_000
 _MAX_BUSY_WORKER_COUNT: Final = 10
 _EXTRA_WORKER_MEMORY: Final = 25_000_000
 _IN_PROCESS_NODE_MEMORY: Final = 500_000
-_IN_PROCESS_RECORD_MEMORY: Final = 160
 _IN_PROCESS_SPARE_MEMORY: Final = 120_000_000  # per node: released and growing payload space
 # The memory and disk per fragment that waits at its source, and per distinct header of those.
 _FRAGMENT_COSTS: Final = (500, 150)
@@ -135,7 +136,7 @@ def _estimate_backlogs(plan: Plan) -> tuple[FloatArray, FloatArray]:
 def _estimate_fragment_costs(plan: Plan, settings: Settings) -> FloatArray:
     """Return each node's memory and disk for the fragments that wait at it as their source."""
     costs = np.zeros((len(plan.nodes), 2))
-    sizes = [min(settings.max_bundle_size, flow.max_fragment_size) for flow in plan.flows]
+    sizes = [get_fragment_limit(settings.max_bundle_size, flow) for flow in plan.flows]
     pairs = [pair for pair in zip(plan.flows, sizes, strict=True) if pair[0].max_size > pair[1]]
     if not pairs:
         return costs
@@ -158,7 +159,9 @@ def _count_records(plan: Plan, settings: Settings, sample: RouteSample) -> float
     interval = flow.interval * flow.count_submissions(plan.end) / range_count
     transfer_count = float((interval / (interval + sample.waits)).sum())
     count = range_count * (_RANGE_RECORDS * hop_count + _TRANSFER_RECORDS * transfer_count)
-    return sample.sent_share * (count + _BYTE_RECORDS * hop_count * flow.count_bytes(plan.end))
+    scale = max(1, get_fragment_limit(settings.max_bundle_size, flow) / BASE_BUNDLE_SIZE)
+    count += _BYTE_RECORDS / scale * hop_count * flow.count_bytes(plan.end)
+    return sample.sent_share * count
 
 
 def _bound_payload_sizes(plan: Plan) -> FloatArray:
@@ -255,8 +258,7 @@ class ResourceModel:
         audit_memory = worker_memory or _RECORD_AUDIT_MEMORY * records * count
         # Node processes end before the audit, whereas the in-process driver keeps its heap.
         memory = base_memory + max(replay_memory + state_memory, audit_memory)
-        heap_size = (_IN_PROCESS_NODE_MEMORY + _IN_PROCESS_RECORD_MEMORY * records) * count
-        heap_size += state_memory + stored_size
+        heap_size = _IN_PROCESS_NODE_MEMORY * count + state_memory + stored_size
 
         backlog = self._backlogs[nodes].sum(axis=0).max()
         payload_size = max(backlog, min(file_size, max_file_size))
@@ -271,7 +273,7 @@ class ResourceModel:
             min_memory_bytes=_MIN_NODE_MEMORY * count + _MIN_MIRROR_MEMORY * session_count,
             expected_memory_bytes=int(memory),
             in_process_memory_bytes=int(
-                base_memory + _SUPERVISOR_MEMORY + heap_size + worker_memory
+                base_memory + _SUPERVISOR_MEMORY + heap_size + audit_memory
             ),
             min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
             expected_disk_bytes=int(disk),
