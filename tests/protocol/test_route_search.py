@@ -10,7 +10,7 @@ import pytest
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER, SECOND
 from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.cost_kernel import estimate_cost
-from lighttime.protocol.routing.cost_tables import NO_TABLE, CostTables
+from lighttime.protocol.routing.cost_tables import NO_TABLE, CostTables, create_table_ring
 from lighttime.protocol.routing.kernel import search_route
 from lighttime.protocol.routing.primitives import WORKSPACE_FULL, WORKSPACE_WIDTH
 from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key, get_node_key
@@ -208,6 +208,16 @@ def test_searches_share_views_only_for_the_same_arrays_and_thread():
     tables.update(later_tables)
     assert RouteSearch(tables, SECOND).find_route(0, 1, 0) == (7 * SECOND, [0])
     assert search.find_route(0, 1, 0) == (2 * SECOND, [0])
+
+
+def test_new_search_uses_a_replaced_ring_while_an_earlier_search_exists():
+    plan = make_scenario([("a", "b", 0, 10)]).plan
+    tables = add_cost_tables(graph.build_graph_tables(plan, plan.contacts.rate), 1, SECOND, [0])
+    earlier = RouteSearch(tables, SECOND)
+    ring = create_table_ring(tables)
+    route = RouteSearch(tables, SECOND).find_route(0, 1, 0)
+    assert route == earlier.find_route(0, 1, 0)
+    assert len(ring.list_built_targets()) == 1
 
 
 def test_airtime_beyond_64_bits_does_not_wrap_around():

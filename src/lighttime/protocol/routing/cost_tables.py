@@ -157,6 +157,10 @@ class CostTables:
         """A checkpoint omits the cache."""
         return CostTables, (self._tables, self._processing_delay, self.keeps_workspace)
 
+    def has_current_ring(self) -> bool:
+        """Return False if `create_table_ring` has since replaced `ring`."""
+        return _RINGS.get(id(self._targets)) is self.ring
+
     def get_table(
         self, destination: int, hop_cost: int, time: int, is_distant: bool = False
     ) -> tuple[IntArray, int]:

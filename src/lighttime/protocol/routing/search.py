@@ -68,7 +68,7 @@ _search_tables: Final[WeakValueDictionary[tuple[int, ...], SearchTables]] = Weak
 def _get_search_tables(tables: dict[str, IntArray], processing_delay: int) -> SearchTables:
     key = (threading.get_ident(), processing_delay, *map(id, tables.values()))
     shared = _search_tables.get(key)
-    if shared is None:
+    if shared is None or not (shared.cost_tables is None or shared.cost_tables.has_current_ring()):
         shared = _search_tables[key] = SearchTables(tables, processing_delay)
     shared.user_count += 1
     if shared.user_count == _MIN_WORKSPACE_USER_COUNT and shared.cost_tables is not None:
