@@ -4,8 +4,6 @@ from __future__ import annotations
 
 from typing import Final
 
-from mypy_extensions import mypyc_attr
-
 from lighttime.ledger.schema import (
     QUEUED_CUSTODY_TIMEOUT,
     QUEUED_SESSION_CANCELLED,
@@ -51,7 +49,6 @@ def can_wait(context: Context, bundle_range: BundleRange, arrival: int) -> bool:
     return arrival < expiry - (expiry - context.now) // LIFETIME_RESERVE_DIVISOR
 
 
-@mypyc_attr(free_list_len=1)
 class SentRange:
     """The bundles of one block entry, whose custody identifiers are `first_id:end_id`."""
 
@@ -70,7 +67,6 @@ class SentRange:
         return SentRange(self.holding, first_id - self.custody_offset, self.depth, first_id, end_id)
 
 
-@mypyc_attr(free_list_len=1)
 class Transfer(Timer):
     """One block of bundles. Once abandoned, it remains for a day to accept a late signal.
 
