@@ -66,8 +66,8 @@ These are two runs each of the event loop alone, unless stated.
 | Timers instead of `heapq` for the flows' next submissions, with `get` instead of `pop` in `StorageCredit` | 2% slower on Halcyon in three trials, and no change on `multihomed`, although the profile had promised 2% |
 | One workspace for all builds of cost tables in a process | About 1.5% by the profile. After a plan update, every node process has a private ring, and would keep megabytes. |
 
-Not tried: jemalloc, which needs `LD_PRELOAD` and a library that pip does not install; profile-guided optimization, which
-compiles twice; folding a loss-free report with its acknowledgement; reusing routing decisions.
+Not tried: jemalloc, which needs `LD_PRELOAD` and a library that pip does not install.
+[profile-guided-build.md](profile-guided-build.md) has the later changes.
 
 ## What remains
 
