@@ -9,7 +9,7 @@ seconds. Processes on different cores differed by up to 7% with the same code, s
 ## Whole trials
 
 Seeds 11 to 13, which were not used for development. The builds of a seed ran at the same time. The 1,000-node plans have
-72 minutes of traffic. "After" is 793b6307, which still had the free lists.
+72 minutes of traffic. "After" is 793b6307.
 
 | Plan | 0.4.0 | Before (b0058312) | After | Against 0.4.0 |
 |---|---|---|---|---|
@@ -25,7 +25,7 @@ The event loop of seed 7, for a week of Halcyon and 24 to 30 plan minutes of the
 | Cumulative | Halcyon | `multihomed` | `mars-relay` |
 |---|---|---|---|
 | Before | 5.72 | 7.00 | 9.31 |
-| Free lists for the LTP classes (removed again) | 5.68 | 7.04 | 9.54 |
+| Free lists for the LTP classes | 5.68 | 7.04 | 9.54 |
 | Shared search tables; no list or dictionary for a single link, sender or class | 5.39 | 6.73 | 8.91 |
 | The profile, a filter for outage scans, and more free lists | 4.61 | 5.92 | 8.43 |
 | Prefetches in the search, one workspace for cost tables, and routes without a GC header | 4.58 | 5.95 | 7.26 |
@@ -36,6 +36,8 @@ The event loop of seed 7, for a week of Halcyon and 24 to 30 plan minutes of the
 - **Its price** is a second compilation, of which the instrumented one takes 410 CPU seconds. An installation takes 880 CPU seconds, about twice as
   many as before, and took 129 s on 32 loaded cores. It is therefore the default only from eight cores. The workload runs no node process, so their own code is
   optimized as before (`-fprofile-partial-training`).
+- **Free lists** of one instance (`free_list_len`) gained nothing without the profile, although allocating and freeing instances had 7% of the samples. With
+  it, 38 classes gain 2% on Halcyon (four pairs) and 3% on `multihomed` (two pairs), which is near the noise.
 - **Shared search tables.** Each node had its own array views and 16 kB of labels, which every search cleared and found in no cache.
 - **Prefetches.** Over 40% of the search kernel's samples on `mars-relay` followed loads from the cost table and the "windows" table.
   Prefetching the rows that a label is about to scan cut the kernel's time from 1.29 to 1.01 s there, and from 0.57 to 0.55 s on `constellation`.
@@ -46,7 +48,6 @@ The event loop of seed 7, for a week of Halcyon and 24 to 30 plan minutes of the
 
 | Attempt | Result |
 |---|---|
-| mypyc's free list of one instance, for 38 short-lived classes (`experiments/free_lists.patch`) | None, although allocating and freeing instances has 7% of the samples |
 | Reading a window's fields through a flat `memoryview` | 1.4% to 2.6% of the samples, against 1.6% to 2.0%. The time is cache misses, which one NumPy call overlaps. |
 | Prefetching a whole cost table before each search | No better on `mars-relay`, and 21% slower on `constellation` |
 | Prefetching a node's and a neighbor's permanent objects before each event, 175 or 300 cache lines, from a list of addresses | 1.00 to 1.04, in random alternation within one process |

@@ -50,7 +50,7 @@ def _continues_block(burst: Burst, transmission: DataTransmission) -> bool:
     return burst.first > 0 or (transmission.ranges[0] > 0 and not transmission.tail.reply_serial)
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class _PlannedFrame:
     """The surviving segments of a frame: index ranges `segments`, or else all of `first:end`."""
 

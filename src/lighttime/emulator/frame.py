@@ -29,7 +29,7 @@ class PayloadPieces:
         self.loss_cause = LOST_UNSENT  # applies if the bytes are missing; the receiver sets it
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Frame:
     """A batch with its timing. The receiver processes it at `time`."""
 

@@ -5,6 +5,8 @@ from dataclasses import replace
 from functools import partial
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.emulator.channel import Channel, ChannelOutput
 from lighttime.emulator.committer import UNWRITTEN_PAYLOADS, Committer
 from lighttime.emulator.frame import Frame
@@ -35,6 +37,7 @@ SEQUENCE_BITS: Final = 40
 OutboundFrame = tuple[int, Frame, memoryview | list[PayloadRange] | None]
 
 
+@mypyc_attr(free_list_len=1)
 class InboundFrame(Timer):
     def __init__(self, peer: int, link: int, frame: Frame) -> None:
         super().__init__()

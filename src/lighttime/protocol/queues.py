@@ -2,6 +2,8 @@
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import STATE_AT_DESTINATION
 from lighttime.protocol.custody.holdings import BundleRange, RangeOwner
 
@@ -21,6 +23,7 @@ def _precedes(first: BundleRange, second: BundleRange) -> bool:
     return first.first < second.first
 
 
+@mypyc_attr(free_list_len=1)
 class _Chunk:
     """Consecutive ranges of a queue, and their encoded bytes."""
 

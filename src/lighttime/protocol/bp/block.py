@@ -3,7 +3,7 @@
 from mypy_extensions import mypyc_attr
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Entry:
     """`count` consecutive bundles of `encoded_size` bytes each, or at most with a table."""
 
@@ -24,7 +24,7 @@ class Entry:
         self.gaps = gaps  # green payload ranges lost on earlier hops
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class SignalBundle:
     """A bundle without custody that carries a custody signal and the source's storage state."""
 
@@ -69,7 +69,7 @@ class SignalBundle:
         )
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Block:
     """Either bundles under custody, numbered from `custody_id`, or one signal."""
 

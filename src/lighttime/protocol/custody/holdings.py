@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import (
     EXPIRE,
     FORWARD,
@@ -53,6 +55,7 @@ class RangeOwner:
         """Account for `size` encoded bytes that joined or, if negative, left."""
 
 
+@mypyc_attr(free_list_len=1)
 class RangeList(RangeOwner):
     """An owner whose ranges are taken all at once."""
 
@@ -94,6 +97,7 @@ class RangeList(RangeOwner):
         self._ranges = list(ranges)
 
 
+@mypyc_attr(free_list_len=1)
 class BundleRange:
     """Bundles `first:first + count` of a holding, all in the same state.
 

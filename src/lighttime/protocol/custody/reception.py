@@ -21,7 +21,7 @@ def record_expedited_refusal(services: NodeServices, span: Span, session: int, c
     services.division.record_expedited_refusal(span.peer, charge, delay)
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class BlockPart:
     """Bundles `first:end` of the entry at `entry_index` of a block."""
 
@@ -43,7 +43,7 @@ class BlockPart:
         self.custody_offset = custody_offset  # custody identifier less sequence number
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class BlockReception:
     """Sorts a block's bundles into delivered, already stored, new and refused.
 

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import USE_CONTROL
 from lighttime.plan.constants import ALL_LINK_TYPES, CONTROL, HOUR, MINUTE, NEVER
 from lighttime.protocol.bp.block import Block, SignalBundle
@@ -27,6 +29,7 @@ MAX_DIRECT_WAIT: Final = 4 * HOUR
 SELECTIVE_DIRECT_WAIT: Final = 10 * MINUTE  # with `custody.selective_resend`
 
 
+@mypyc_attr(free_list_len=1)
 class SignalRouted(Event):
     """`peer` is the next hop of `signal`."""
 

@@ -2,6 +2,8 @@
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.plan.constants import HOUR, MAX_SHORT_DELAY, MINUTE, NEVER
 from lighttime.protocol.bp.block import SignalBundle
 from lighttime.protocol.bp.encoder import FIRST_SIGNAL_SEQUENCE
@@ -26,6 +28,7 @@ BEST_EFFORT_STORAGE_DIVISOR: Final = 32
 QUERY_TIME: Final = 5 * MINUTE
 
 
+@mypyc_attr(free_list_len=1)
 class SignalDue(Event):
     """The signal to `peer` must be sent."""
 

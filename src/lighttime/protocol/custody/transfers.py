@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import (
     QUEUED_CUSTODY_TIMEOUT,
     QUEUED_SESSION_CANCELLED,
@@ -49,6 +51,7 @@ def can_wait(context: Context, bundle_range: BundleRange, arrival: int) -> bool:
     return arrival < expiry - (expiry - context.now) // LIFETIME_RESERVE_DIVISOR
 
 
+@mypyc_attr(free_list_len=1)
 class SentRange:
     """The bundles of one block entry, whose custody identifiers are `first_id:end_id`."""
 
@@ -67,6 +70,7 @@ class SentRange:
         return SentRange(self.holding, first_id - self.custody_offset, self.depth, first_id, end_id)
 
 
+@mypyc_attr(free_list_len=1)
 class Transfer(Timer):
     """One block of bundles. Once abandoned, it remains for a day to accept a late signal.
 

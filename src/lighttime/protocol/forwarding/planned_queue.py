@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import QUEUED_ADDITIONAL_HOP, QUEUED_RETRY, STATE_NO_ROUTE
 from lighttime.plan.constants import BULK, EXPEDITED, HOUR, NEVER, SECOND
 from lighttime.plan.cursor import compute_airtime
@@ -224,6 +226,7 @@ class PlannedQueue(ClassQueue):
         self.schedule.set_timer(self._review, min(self.plan_time, self.find_review_time()))
 
 
+@mypyc_attr(free_list_len=1)
 class RouteAssignment(Assignment):
     def __init__(self, queue: PlannedQueue, hop: HopQueue, allocation: Allocation) -> None:
         super().__init__(queue, hop)

@@ -29,10 +29,12 @@ class ExportRadiated(ExportEvent):
         self.custody_deadline = custody_deadline
 
 
+@mypyc_attr(free_list_len=1)
 class RepairQueued(ExportEvent):
     """A report has listed missing data, which is now queued."""
 
 
+@mypyc_attr(free_list_len=1)
 class ExportCompleted(ExportEvent):
     """The session closed normally; if the block reached the peer, it did so by `arrival`."""
 
@@ -49,7 +51,7 @@ class ExportCancelled(ExportEvent):
         self.reason = reason
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Reservation:
     """The storage for the block of an import session. The client reduces `size` as it stores."""
 
@@ -64,6 +66,7 @@ class ImportEvent(Event):
         self.reservation = reservation
 
 
+@mypyc_attr(free_list_len=1)
 class ImportOpened(ImportEvent):
     """The session needs its reservation. If the size is 0, there is no such event."""
 
@@ -78,6 +81,7 @@ class ImportRefused(Event):
         self.charge = charge
 
 
+@mypyc_attr(free_list_len=1)
 class BundlesReceived(ImportEvent):
     """The bundles in the index ranges `indexes` are intact in the byte ranges `received`."""
 
@@ -95,10 +99,12 @@ class BundlesReceived(ImportEvent):
         self.indexes = indexes
 
 
+@mypyc_attr(free_list_len=1)
 class ImportEnded(ImportEvent):
     """A session that was opened with a reservation delivers no further bundles."""
 
 
+@mypyc_attr(free_list_len=1)
 class SignalReceived(Event):
     def __init__(self, peer: int, signal: SignalBundle) -> None:
         super().__init__(peer)

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import (
     TIMER_CHECKPOINT,
     USE_CHECKPOINT_RESEND,
@@ -60,6 +62,7 @@ def choose_first_serial(session: int) -> int:
     return 1 + session * 7919 % 16381
 
 
+@mypyc_attr(free_list_len=1)
 class Checkpoint(Request):
     """The last segment of `transmission`."""
 
@@ -168,6 +171,7 @@ class ExportTable:
         self.counts[export.priority] -= 1
 
 
+@mypyc_attr(free_list_len=1)
 class ExportSession(DataSender):
     """Transmits one block and repairs its red part. Its own timer detects inactivity.
 

@@ -6,7 +6,7 @@ from typing import Final
 
 from librt import vecs
 from librt.vecs import vec
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from lighttime.ledger.schema import TIMER_INACTIVITY, TIMER_REPORT
 from lighttime.plan.constants import MINUTE, NEVER, SECOND
@@ -63,6 +63,7 @@ class ImportOwner:
         raise NotImplementedError
 
 
+@mypyc_attr(free_list_len=1)
 class Report(ControlRequest):
     def __init__(self, owner: ImportSession, segment: Segment, serial: int) -> None:
         hop = owner.hop
@@ -102,6 +103,7 @@ class DeferredCheckpoint(Timer):
             self._owner.process_tail(self._segment, self._end)
 
 
+@mypyc_attr(free_list_len=1)
 class ImportSession(Timer):
     """Collects one block. Its timer detects inactivity."""
 

@@ -72,7 +72,7 @@ class Transmission:
         return 1 if size >= self.size else 0
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class DataFormat:
     """What the data segments of one session share."""
 
@@ -92,7 +92,7 @@ class DataFormat:
         self.action_times = vec[i64]()
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class DataTransmission(Transmission):
     """The data segments that carry `ranges` of a block; the last one is `tail`.
 
@@ -223,7 +223,7 @@ def _find_stretch(stretches: vec[i64], column: int, value: int) -> int:
     return low * _STRETCH_WIDTH
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Burst:
     """Segments `first:end` of a transmission, radiated back to back from `start` at `rate`."""
 

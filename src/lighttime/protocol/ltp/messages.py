@@ -26,7 +26,7 @@ REASON_RETRY_LIMIT: Final = 2
 REASON_SYSTEM: Final = 4  # the receiver has no space for the block
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Segment:
     """The fields of a segment that causes an action: anything but plain red or green data."""
 
@@ -74,7 +74,7 @@ class Segment:
         )
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Batch:
     """Surviving segments of one session that were radiated back to back."""
 

@@ -1,6 +1,7 @@
 """The segments that wait for a link to one neighbor."""
 
 from librt import vecs
+from mypy_extensions import mypyc_attr
 
 from lighttime.plan.constants import CONTROL, NEVER
 from lighttime.protocol.context import Context
@@ -11,6 +12,7 @@ from lighttime.protocol.ltp.retry import Request
 from lighttime.protocol.timers import Timer
 
 
+@mypyc_attr(free_list_len=1)
 class ControlTransmission(Transmission):
     """A control segment. Its departure starts the timer of `request`."""
 

@@ -35,7 +35,7 @@ _GROWTH_DIVISOR: Final = 8
 _FULL_NEIGHBOR_PERIOD: Final = 30 * MINUTE
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Allocation(Volume):
     """`size` bytes of a class may take `route`, if they expire at `min_expiry` or later."""
 
@@ -69,6 +69,7 @@ class Allocation(Volume):
         )
 
 
+@mypyc_attr(free_list_len=1)
 class ClassPlan:
     """The allocations for the non-empty `queue`, most preferred first.
 

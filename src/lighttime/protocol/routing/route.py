@@ -20,7 +20,7 @@ _MIN_PRUNE_COUNT: Final = 64
 _MAX_RELEASED_COUNT: Final = 32  # bookings of one window that hold only sent bytes
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class RouteHop(GraphWindow):
     """One window of a route, and when the route's first bundle is projected to use it."""
 
@@ -47,7 +47,7 @@ class RouteHop(GraphWindow):
         return self.end + self.compute_airtime(self.tail)
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Route:
     """A non-empty sequence of windows. `project_bundle` sets its arrival and capacity."""
 

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.plan.constants import EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER, SECOND
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
@@ -37,6 +39,7 @@ _MIN_RETURN_GAIN: Final = 2 * HOUR
 _RETURN_GAIN_DIVISOR: Final = 8
 
 
+@mypyc_attr(free_list_len=1)
 class RouteFinder:
     """Searches for the class of `head`. Its bundles have come through `visited`, or -1.
 
