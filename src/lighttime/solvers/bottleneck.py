@@ -123,7 +123,8 @@ def _confirm_periodic_limit(bound: CapacityBound, bound_load: _LoadBounder) -> C
     """Return `bound` with the limit that the traffic of a slightly higher load confirms."""
     with suppress(InputError):  # `--load` refuses a multiple past the limits on traffic too
         min_load = bound.max_load * LOAD_PRECISION
-        scaled = bound_load(min_load, _MIN_CONFIRMING_RATIO / LOAD_PRECISION)
+        # The program may be skipped only if it could not lower the limit out of the stable range.
+        scaled = bound_load(min_load, (1 - _MAX_STABLE_DEVIATION) / LOAD_PRECISION)
         # A much lower limit depends on which submissions this load happens to keep.
         is_confirmed = _MIN_CONFIRMING_RATIO * bound.max_load <= scaled.max_load <= min_load
         # With few submissions, the limit varies with the load, so only the solved load is stated.
