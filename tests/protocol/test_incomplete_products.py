@@ -6,7 +6,7 @@ import pytest
 
 from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger import schema
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import BULK, SECOND
 from tests.emulator.test_state_pickle import run_with_restores
 from tests.protocol.test_stalls import replay_audited
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -72,6 +72,24 @@ def test_overloaded_relay_prefers_the_product_whose_other_part_has_arrived():
     ]
     run = replay_audited(contacts, flows, settings=["max_bundle_size=50000"])
     assert sum_delivered_bytes(run) == 1_000_000
+
+
+@pytest.mark.parametrize("planner", ["auto", "none"])
+def test_bulk_overload_holds_no_normal_product(planner):
+    """Stream 1 fits only the first pass, and only without the margin for the later hop."""
+    contacts = [
+        *both_ways("rover", "relay", 100, 1100, 80_000, 0.01),
+        *both_ways("rover", "relay", 4000, 5000, 80_000, 0.01),
+        *both_ways("relay", "earth", 0, 20_000, 1e6, 600),
+    ]
+    flows = [
+        make_flow("rover", "earth", count=12, size=1_000_000, lifetime=10_000),
+        make_flow("rover", "earth", size=2_000_000, start=50, lifetime=2000),
+        make_flow("rover", "earth", count=20, size=1_000_000, lifetime=10_000, priority=BULK),
+    ]
+    settings = ["max_bundle_size=50000", f"routing.planner={planner}"]
+    run = replay_audited(contacts, flows, settings=settings)
+    assert [run.sum_field(schema.DELIVER, stream=stream) for stream in range(3)] == [12, 1, 5]
 
 
 @pytest.mark.parametrize("duration", [500, 1700])

@@ -123,7 +123,7 @@ class ProductSelection:
     def list_excess(self, now: int, queued: list[BundleRange], plan_end: int) -> list[BundleRange]:
         """Return the ranges to hold among `queued` and `held`, and set `time`.
 
-        There are none unless the bound proves that some bytes cannot leave in time.
+        A priority has none unless the bound proves that its and higher bytes cannot leave in time.
         """
         capacity = self._capacity
         products = _list_products(self.held.list_ranges() + queued, plan_end)
@@ -132,14 +132,21 @@ class ProductSelection:
         step = sum([product.size for product in products]) // _SELECTIONS_PER_BACKLOG
         self._min_time = max(now + SECOND, min(end, capacity.find_send_time(step)))
         timely: list[_Product] = []
-        load, is_overloaded = 0, False
+        # The load of each priority includes the higher ones, but a lower one never displaces it.
+        bulk_load, normal_load = 0, 0
+        overloaded: set[int] = set()
         for product in products:
             volume = capacity.measure_volume(product.expiry)
             if volume and product.expiry <= capacity.horizon:
                 timely.append(product)
-                load += product.size
-                is_overloaded = is_overloaded or load > volume
-        ranges = self._list_excess_ranges(timely) if is_overloaded else []
+                bulk_load += product.size
+                if product.priority != BULK:
+                    normal_load += product.size
+                if bulk_load > volume:
+                    overloaded.add(BULK)
+                if normal_load > volume:
+                    overloaded.add(NORMAL)
+        ranges = self._list_excess_ranges(timely, overloaded) if overloaded else []
         self.time = self._min_time if ranges else NEVER
         return ranges
 
@@ -148,11 +155,16 @@ class ProductSelection:
         is_held = any(item.owner is self.held for item in product.ranges)
         return is_held and product.size > self._capacity.measure_volume(product.expiry)
 
-    def _list_excess_ranges(self, products: list[_Product]) -> list[BundleRange]:
+    def _list_excess_ranges(
+        self, products: list[_Product], overloaded: set[int]
+    ) -> list[BundleRange]:
         load = sum([product.size for product in products if product.priority == EXPEDITED])
         ranges: list[BundleRange] = []
         for priority in (NORMAL, BULK):
             candidates = [product for product in products if product.priority == priority]
+            if priority not in overloaded:
+                load += sum([product.size for product in candidates])
+                continue
             excess, load = _select_excess(candidates, self._capacity, load)
             if len(excess) == len(candidates):  # the margins must not idle a link
                 excess = [item for item in excess if self._stays_held(item)]
