@@ -44,7 +44,7 @@ def test_link_with_a_row_but_no_time_stays_down(tmp_path, row):
 def test_log_that_ends_before_the_plan_causes_a_warning(tmp_path):
     plan = PLAN.replace("b,c", "a,b")
     (warning,) = load_scenario_text(tmp_path, "", plan, actual_contacts=LOG).warnings
-    assert "the file ends at 10 min, so nothing moves over 1 later planned contact" in warning
+    assert "the file ends at 10 min, so a run moves nothing over 1 later planned contact" in warning
 
 
 @pytest.mark.parametrize(
@@ -59,7 +59,7 @@ def test_permanent_link_does_not_hide_a_partial_period(tmp_path, hours, message,
     )
     (warning,) = load_scenario_text(tmp_path, "", plan, actual_contacts=log).warnings
     assert message in warning
-    assert "nothing moves over 4" in warning
+    assert "a run moves nothing over 4" in warning
     warnings = load_scenario_text(tmp_path, key, plan, actual_contacts=log).warnings
     assert not [item for item in warnings if "nothing moves" in item]
 

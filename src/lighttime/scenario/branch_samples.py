@@ -13,6 +13,7 @@ from lighttime.scenario.branches import get_base_scenario
 from lighttime.scenario.change_types import Branch
 from lighttime.scenario.contact_list import compute_link_keys
 from lighttime.scenario.damage import draw_damage, remove_damage, sample_crashes
+from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import (
     find_passes,
     overlay_contacts,
@@ -21,6 +22,7 @@ from lighttime.scenario.intervals import (
     subtract_contacts,
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
+from lighttime.scenario.partial_files import describe_links, find_logged_period
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import Crash
 
@@ -51,21 +53,68 @@ def _draw_branch_damage(scenario: Scenario, seed: int, times: IntArray) -> Conta
     return damage
 
 
+def _has_log_ended(base: Scenario, time: int) -> bool:
+    """Return whether `base` has planned passes after `time`, and actual contacts without any."""
+    if base.actual is None:
+        return False
+    tables = base.actual, base.plan.contacts
+    logged_end, planned_end = (find_logged_period(base.plan, table)[1] for table in tables)
+    return logged_end <= time < planned_end
+
+
+def _find_open_outages(
+    base: Scenario, past: ContactTable, time: int, times: IntArray
+) -> ContactTable:
+    """Return the outages of `past` that start before `time`, and end after their link's `times`.
+
+    The end of an `actual_contacts` file is no outage. A log ends when its signals arrive.
+    """
+    outages = find_passes(subtract_contacts(base.plan.contacts, past))
+    is_open = (outages.start < time) & (outages.end > times[outages.link])
+    if base.actual:
+        last_ends = np.zeros_like(times)
+        np.maximum.at(last_ends, base.actual.link, base.actual.end)
+        is_seen = outages.start + outages.delay < min(time, last_ends.max())
+        is_open &= is_seen | (last_ends[outages.link] > outages.start)
+    return select_rows(outages, np.flatnonzero(is_open))
+
+
 def sample_branch_contacts(scenario: Scenario, branch: Branch, seed: int) -> ContactTable:
     """Return the actual contacts before faults. An outage in progress lasts as in the past."""
-    plan, times = scenario.plan, branch.link_times.copy()
-    if not scenario.error_model.has_outages:
+    plan, times, base = scenario.plan, branch.link_times.copy(), get_base_scenario(scenario)
+    has_log_ended = _has_log_ended(base, branch.time)
+    if not (scenario.error_model.has_outages or has_log_ended):
         return scenario.actual or plan.contacts
     past = scenario.actual or remove_damage(
         plan, _draw_branch_damage(scenario, branch.past_seed, np.zeros_like(times))
     )
-    if seed == branch.past_seed:
+    if seed == branch.past_seed and not has_log_ended:
         return past
-    outages = find_passes(subtract_contacts(branch.contacts, past))
-    is_open = (outages.start < branch.time) & (outages.end > times[outages.link])
-    times[outages.link[is_open]] = outages.end[is_open]
+    outages = _find_open_outages(base, past, branch.time, times)
+    times[outages.link] = outages.end
     future = remove_damage(plan, _draw_branch_damage(scenario, seed, times))
     return splice_contacts(past, future, times) if branch.time else future
+
+
+def describe_actual_contacts(scenario: Scenario, time: int) -> list[str]:
+    """Return warnings of how the samples after `time` use the scenario's `actual_contacts`."""
+    base = get_base_scenario(scenario)
+    plan, has_log_ended = base.plan, _has_log_ended(base, time)
+    if base.actual is None or not (base.error_model.has_outages or has_log_ended):
+        return []
+    warnings = [
+        f"the actual contacts record no pass after {describe_plan_time(plan, time)}; unlike a run "
+        "of the scenario, the samples follow the plan and the error model from then on"
+    ] * has_log_ended
+    outages = _find_open_outages(base, base.actual, time, np.full(len(plan.link_source), time))
+    is_down = np.zeros(len(plan.link_source), np.bool_)
+    is_down[outages.link[outages.end == plan.end]] = True
+    if is_down.any():
+        warnings.append(
+            f"the actual contacts have an outage of {describe_links(plan, is_down)} from before "
+            f"{describe_plan_time(plan, time)} to the plan's end, which all samples keep"
+        )
+    return warnings
 
 
 def sample_branch_crashes(scenario: Scenario, seed: int) -> list[Crash]:

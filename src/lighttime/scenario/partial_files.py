@@ -45,7 +45,7 @@ def _find_unlisted_links(plan: Plan, contacts: ContactList, candidates: LinkMask
     return is_unlisted
 
 
-def _describe_links(plan: Plan, links: LinkMask) -> str:
+def describe_links(plan: Plan, links: LinkMask) -> str:
     names = [
         plan.format_hop(plan.link_source[link], plan.link_destination[link])
         + f" ({plan.link_types[plan.link_type[link]]})" * (len(plan.link_types) > 1)
@@ -59,7 +59,7 @@ def _describe_unlisted_links(plan: Plan, links: LinkMask) -> list[str]:
     if not links.any():
         return []
     return [
-        f"the file has no row for {_describe_links(plan, links)}, so nothing moves there; under "
+        f"the file has no row for {describe_links(plan, links)}, so nothing moves there; under "
         '[files], set `actual_coverage` to "listed_links" if such links follow the plan, or to '
         '"complete" if they were down'
     ]
@@ -84,25 +84,30 @@ def describe_partial_updates(
         if np.isin(link_nodes, omitted_nodes).any() and (update.contacts.end > update.time).any():
             warnings.append(
                 f"{update.contacts.path}: an update is the whole revised plan, and this one has no "
-                f"row for {_describe_links(plan, links)}, so it cancels all contacts there"
+                f"row for {describe_links(plan, links)}, so it cancels all contacts there"
             )
     return warnings
+
+
+def find_logged_period(plan: Plan, table: ContactTable) -> tuple[int, int]:
+    """Return the first start and last end of `table`, without permanent links if it has others."""
+    contacts = plan.contacts
+    durations = np.bincount(contacts.link, contacts.end - contacts.start, len(plan.link_source))
+    is_scheduled = (durations < plan.permanent_duration)[table.link]
+    rows = is_scheduled if is_scheduled.any() else slice(None)
+    return int(table.start[rows].min(initial=plan.end)), int(table.end[rows].max(initial=0))
 
 
 def _describe_unlogged_periods(
     plan: Plan, table: ContactTable, links: LinkMask, start: int
 ) -> list[str]:
     """Describe the contacts of `links` after `start` that lie outside the period of `table`."""
-    contacts = plan.contacts
-    durations = np.bincount(contacts.link, contacts.end - contacts.start, len(links))
-    is_scheduled = (durations < plan.permanent_duration)[table.link]
-    rows = is_scheduled if is_scheduled.any() else slice(None)
-    first, last = int(table.start[rows].min(initial=plan.end)), int(table.end[rows].max(initial=0))
+    contacts, (first, last) = plan.contacts, find_logged_period(plan, table)
     is_relevant = links[contacts.link] & (contacts.end > start)
     periods = [("ends", last, "later", contacts.start >= last)]
     periods += [("begins", first, "earlier", contacts.end <= first)] * (first < last)
     return [
-        f"the file {verb} at {describe_plan_time(plan, time)}, so nothing moves over "
+        f"the file {verb} at {describe_plan_time(plan, time)}, so a run moves nothing over "
         f"{format_count(count, f'{adjective} planned contact')}; add those that take place, "
         'or set `actual_coverage` to "complete" under [files]'
         for verb, time, adjective, is_outside in periods
