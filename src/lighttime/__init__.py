@@ -18,6 +18,8 @@ if TYPE_CHECKING:
     from lighttime.scenario.in_memory import build_scenario as build_scenario
     from lighttime.scenario.in_memory import save_scenario as save_scenario
     from lighttime.scenario.loader import load_scenario as load_scenario
+    from lighttime.tuner.passes.execution import plan_passes as plan_passes
+    from lighttime.tuner.passes.result import PassesOptions as PassesOptions
     from lighttime.tuner.result import TuningOptions as TuningOptions
     from lighttime.tuner.sweep.execution import sweep_scenario as sweep_scenario
     from lighttime.tuner.sweep.result import SweepOptions as SweepOptions
@@ -27,6 +29,7 @@ if TYPE_CHECKING:
 else:
     _MODULES = {
         "InputError": "plan.errors",
+        "PassesOptions": "tuner.passes.result",
         "Run": "api",
         "RunError": "cluster.manifest",
         "SweepOptions": "tuner.sweep.result",
@@ -37,6 +40,7 @@ else:
         "compare_options": "tuner.whatif.execution",
         "load_scenario": "scenario.loader",
         "open_run": "api",
+        "plan_passes": "tuner.passes.execution",
         "resume_run": "api",
         "run_scenario": "api",
         "save_scenario": "scenario.in_memory",

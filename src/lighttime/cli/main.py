@@ -40,6 +40,7 @@ COMMANDS: Final = {
     "tune": "Derive timers, lifetimes and storage budgets for a scenario.",
     "sweep": "Replay seeds, settings and loads in parallel; find the traffic margin.",
     "whatif": "Compare options from a plan time on: passes, faults, settings and products.",
+    "passes": "Find the fewest passes to request, and those that can be released.",
     "links": "Apply a scenario's links to the UDP datagrams of ION, HDTN or other software.",
     "host": "Serve this machine to runs on several hosts.",
 }

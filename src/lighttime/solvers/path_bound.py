@@ -82,7 +82,7 @@ def _separate_arrivals(
     return graph, Demands(*(column[order] for column in columns)), sizes[order]
 
 
-class _PathProgram:
+class PathProgram:
     """The linear program of `demands` on `solved_graph`, at any multiple of their `sizes`.
 
     `graph` has the same arcs between the plan's nodes, and names the resources.
@@ -99,17 +99,28 @@ class _PathProgram:
         self._graph, self._signal_times, self._solved_graph = graph, signal_times, solved_graph
         self._demands, self._sizes = demands, sizes
 
-    def _solve_flow(self, load: float, max_row_count: int) -> PathFlow:
+    def _solve_flow(
+        self, load: float, max_row_count: int, arc_costs: FloatArray | float = 0
+    ) -> PathFlow:
         graph = self._solved_graph
         solver = PathFlowSolver(
             graph,
             self._signal_times,
-            _HOP_COST * (graph.window != STORAGE_ARC),
+            _HOP_COST * (graph.window != STORAGE_ARC) + arc_costs,
             self._demands,
             load * self._sizes.astype(np.float64),
             np.full(len(self._sizes), 1 + _HOP_COST * len(graph.vertices.keys)),
         )
         return solver.solve_flow(max_row_count)
+
+    @property
+    def graph(self) -> TimeExpandedGraph:
+        return self._graph
+
+    def compute_arc_bytes(self, arc_costs: FloatArray, max_row_count: int) -> FloatArray:
+        """Return each arc's bytes in the best flow at `arc_costs`. A delivered byte is worth 1."""
+        flow = self._solve_flow(1.0, max_row_count, arc_costs)
+        return np.bincount(flow.arcs, flow.sizes.repeat(np.diff(flow.offsets)), len(arc_costs))
 
     def route_greedily(self, load: float, target_size: float = math.inf) -> IntArray | None:
         sizes = load * self._sizes.astype(np.float64)
@@ -158,7 +169,7 @@ class _PathProgram:
                 break
         return bound
 
-    def select_minor_flows(self) -> "_PathProgram | None":
+    def select_minor_flows(self) -> "PathProgram | None":
         """Return the program of the flows whose overload the solver's tolerance could hide."""
         flow_sizes = np.bincount(self._demands.flow, self._sizes)[self._demands.flow]
         is_minor = flow_sizes < _MAX_MINOR_SHARE * flow_sizes.max()
@@ -166,7 +177,37 @@ class _PathProgram:
             return None
         demands = Demands(*(column[is_minor] for column in dataclasses.astuple(self._demands)))
         sizes = self._sizes[is_minor]
-        return _PathProgram(self._graph, self._signal_times, self._solved_graph, demands, sizes)
+        return PathProgram(self._graph, self._signal_times, self._solved_graph, demands, sizes)
+
+
+def build_path_program(
+    plan: Plan, settings: Settings, windows: IntArray, max_offered_bytes: int
+) -> PathProgram | None:
+    """Return the program of `plan.flows`, or None if it is too large. This changes `windows`."""
+    commodities = group_flows_by_destination(plan)
+    flows = [*chain(*commodities)]
+    delay = settings.processing_delay
+    if (
+        len(flows) > _MAX_FLOW_COUNT
+        or len(commodities) * windows.shape[1] > _MAX_WINDOW_DESTINATION_COUNT
+    ):
+        return None
+    vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
+    graph = expand_with_retry_queues(plan, windows, delay, vertices)
+    graph = graph.select_arcs(list_permitted_arcs(plan, windows, graph, flows))
+    tables = {"windows": windows} | index_windows(plan, windows)
+    windows[DELAY] -= windows[DELAY] % SECOND  # at most the delay of each contact of a window
+    search = RouteSearch(tables, delay)
+    signal_times = find_signal_times(
+        graph, search, max_offered_bytes, lambda *query: search.find_route(*query)[0]
+    )
+    first_expiry = min(flow.first_expiry for flow in flows)
+    arrivals = graph.start + np.append(windows[DELAY], 0)[graph.window]
+    demands, sizes = split_traffic(graph.vertices, flows)
+    if len(sizes) > _MAX_DEMAND_COUNT:
+        return None
+    signal_times = limit_by_expiry(signal_times, arrivals, first_expiry)
+    return PathProgram(graph, signal_times, *_separate_arrivals(plan, graph, demands, sizes))
 
 
 def compute_path_bound(
@@ -185,33 +226,11 @@ def compute_path_bound(
     """
     windows, flow_vertices = build_windows_and_vertices(plan, settings, efficiency)
     bound = solve_max_flows(plan, settings, windows, flow_vertices, max_load)
-    commodities = group_flows_by_destination(plan)
-    flows = [*chain(*commodities)]
     if not bound.deliverable_bytes:
         return bound
-    delay = settings.processing_delay
-    if (
-        len(flows) > _MAX_FLOW_COUNT
-        or len(commodities) * windows.shape[1] > _MAX_WINDOW_DESTINATION_COUNT
-    ):
-        return lower_by_lifetimes(plan, settings, windows, flow_vertices, bound)
-    vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
-    graph = expand_with_retry_queues(plan, windows, delay, vertices)
-    graph = graph.select_arcs(list_permitted_arcs(plan, windows, graph, flows))
-    tables = {"windows": windows} | index_windows(plan, windows)
-    windows[DELAY] -= windows[DELAY] % SECOND  # at most the delay of each contact of a window
-    search = RouteSearch(tables, delay)
     max_offered_bytes = math.ceil(_FIRST_LOAD_FACTOR * bound.load_factor * bound.offered_bytes)
-    signal_times = find_signal_times(
-        graph, search, max_offered_bytes, lambda *query: search.find_route(*query)[0]
-    )
-    first_expiry = min(flow.first_expiry for flow in flows)
-    arrivals = graph.start + np.append(windows[DELAY], 0)[graph.window]
-    demands, sizes = split_traffic(graph.vertices, flows)
-    if len(sizes) > _MAX_DEMAND_COUNT:
+    if not (program := build_path_program(plan, settings, windows, max_offered_bytes)):
         return lower_by_lifetimes(plan, settings, windows, flow_vertices, bound)
-    signal_times = limit_by_expiry(signal_times, arrivals, first_expiry)
-    program = _PathProgram(graph, signal_times, *_separate_arrivals(plan, graph, demands, sizes))
     if (
         min_confirming_load <= bound.max_load <= 1
         and program.route_greedily(min_confirming_load) is not None

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import groupby
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeVar
 
 from msgspec import structs
 
@@ -21,6 +21,7 @@ _VERBS: Final = {EXTENSION_GROUP: "extend", ADDITION_GROUP: "add", DEFERRAL_GROU
 # that follow if it cannot, for idle workers.
 Criterion = Callable[[Combination, Combination, Iterable[Combination]], bool]
 _Part = tuple[int, Change]  # the index of a change in the remedy, and one of its parts
+_T = TypeVar("_T")
 
 
 class Reduction(NamedTuple):
@@ -71,29 +72,46 @@ def select_parts(changes: Combination, parts: Sequence[_Part]) -> Combination:
     return tuple(selected)
 
 
-def reduce_remedy(changes: Combination, can_replace: Criterion) -> Reduction:
-    """Drop halves, then quarters and so on, the last parts first. `changes` needs some part.
+def reduce_parts(
+    parts: list[_T], is_sufficient: Callable[[list[_T], Iterator[list[_T]]], bool]
+) -> tuple[list[_T], bool]:
+    """Drop halves, then quarters and so on, the last of `parts` first, but never all.
 
-    Replays are not monotonic, so single parts are tried again after any of them is dropped.
+    `is_sufficient` gets a subsequence, and those that follow if it is not sufficient. Replays are
+    not monotonic, so single parts are tried again after any of them is dropped. Returns the kept
+    parts, and False if the budget ended first.
     """
-    parts = list_parts(changes)
 
-    def list_candidates(end: int, size: int) -> Iterator[Combination]:
+    def list_candidates(end: int, size: int) -> Iterator[list[_T]]:
         for stop in range(end, 0, -size):
             if rest := parts[: max(0, stop - size)] + parts[stop:]:
-                yield select_parts(changes, rest)
+                yield rest
 
-    size, is_minimal, reduced = len(parts), len(parts) < 2, changes
+    size, is_minimal = len(parts), len(parts) < 2
     try:
         while not is_minimal:
             size, count = (min(size, len(parts)) + 1) // 2, len(parts)
             for end in range(count, 0, -size):
                 candidates = list_candidates(end, size)
                 candidate = next(candidates, None)
-                if candidate and can_replace(reduced, candidate, candidates):
-                    reduced = candidate
-                    del parts[max(0, end - size) : end]
+                if candidate and is_sufficient(candidate, candidates):
+                    parts = candidate
             is_minimal = len(parts) == 1 or (size == 1 and len(parts) == count)
     except OutOfTimeError:
         pass
+    return parts, is_minimal
+
+
+def reduce_remedy(changes: Combination, can_replace: Criterion) -> Reduction:
+    """Apply `reduce_parts` to the passes, deferrals and assignments of `changes`."""
+    reduced = changes
+
+    def is_sufficient(parts: list[_Part], others: Iterator[list[_Part]]) -> bool:
+        nonlocal reduced
+        candidate = select_parts(changes, parts)
+        if can_replace(reduced, candidate, (select_parts(changes, item) for item in others)):
+            reduced = candidate
+        return reduced is candidate
+
+    is_minimal = reduce_parts(list_parts(changes), is_sufficient)[1]
     return Reduction(reduced, is_minimal)

@@ -4,6 +4,7 @@ import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from itertools import count, repeat
 from pathlib import Path
 from typing import Final
@@ -39,7 +40,8 @@ from lighttime.scenario.model import Scenario
 from lighttime.scenario.products import split_flows
 from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.whatif.options_file import OptionsSource, read_options
-from lighttime.tuner.whatif.output import OUTPUT_NAMES, write_outputs
+from lighttime.tuner.whatif.output import OUTPUT_NAMES, SUMMARY_NAME, write_outputs
+from lighttime.tuner.whatif.page import build_page
 from lighttime.tuner.whatif.periods import Periods, list_periods
 from lighttime.tuner.whatif.products import OptionProducts, ProductTable
 from lighttime.tuner.whatif.result import (
@@ -130,7 +132,7 @@ def _rank_options(
     return ranked
 
 
-def _is_random(scenario: Scenario, changes: Sequence[Change]) -> bool:
+def has_random_replays(scenario: Scenario, changes: Sequence[Change]) -> bool:
     """Return whether the seed can change a replay of any option."""
     is_lossy = any(item.loss for change in changes for item in change.new_contacts)
     is_lossy |= any(fault.loss for change in changes for fault in change.faults)
@@ -138,7 +140,7 @@ def _is_random(scenario: Scenario, changes: Sequence[Change]) -> bool:
     return is_lossy or SampleModel(scenario).is_random() or loss_models != {"poisson"}
 
 
-def _list_products(scenario: Scenario, seed_count: int) -> ProductTable:
+def list_products(scenario: Scenario, seed_count: int) -> ProductTable:
     """Return the products under the flow names that the options' written files give them."""
     plan = get_base_scenario(scenario).plan
     product_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
@@ -151,6 +153,45 @@ def _list_products(scenario: Scenario, seed_count: int) -> ProductTable:
         )
     written = load_changed_scenario(get_base_scenario(scenario), scenario.settings, [])
     return ProductTable(written.plan)
+
+
+def summarize_trials(
+    scenario: Scenario,
+    products: ProductTable,
+    periods: Periods,
+    changes: list[Change],
+    seeds: list[int],
+    trials: list[list[TrialResult]],
+    warnings: list[str],
+    directory: Path,
+    replay_count: int,
+) -> WhatIfResult:
+    """Rank the options `changes` by their `trials` on `seeds`, which recorded deliveries."""
+    for change, results in zip(changes, trials, strict=True):
+        if errors := [result.error for result in results if not result.outcome]:
+            reason = errors[0].strip().rpartition("\n")[2]
+            raise RunError(f"a replay of the option {change.description!r} failed: {reason}")
+    is_random = has_random_replays(scenario, changes)
+    evaluations = _evaluate_options(scenario, products, periods, changes, seeds, trials)
+    ranked = _rank_options(scenario, evaluations, is_random)
+    summary = WhatIfSummary(
+        scenario=scenario.name,
+        at_s=(changes[0].time or 0) / SECOND,
+        past_seed=scenario.branch.past_seed if scenario.branch else scenario.seed,
+        is_random=is_random,
+        confidence=1 - compute_pair_level(len(changes)),
+        product_count=len(products.sizes),
+        offered_bytes=int(products.sizes.sum()),
+        options=[option for option, _ in ranked],
+        warnings=warnings,
+    )
+    return WhatIfResult(
+        summary,
+        pl.concat(item.products for _, item in ranked),
+        pl.concat(item.volumes for _, item in ranked),
+        directory,
+        replay_count,
+    )
 
 
 def compare_options(
@@ -169,7 +210,7 @@ def compare_options(
     changes, warnings = read_options(options, scenario, time)
     for warning in (warnings := scenario.warnings + warnings):
         observer.show_message(f"warning: {warning}")
-    products = _list_products(scenario, parameters.seed_count)
+    products = list_products(scenario, parameters.seed_count)
     seeds = list_sample_seeds(scenario, parameters.seed_count)
     workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor
     directory = Path(output_directory)
@@ -182,30 +223,10 @@ def compare_options(
                 [Sample(seed, is_recorded=True) for seed in seeds],
                 records_deliveries=True,
             )
-        for change, results in zip(changes, trials, strict=True):
-            if errors := [result.error for result in results if not result.outcome]:
-                reason = errors[0].strip().rpartition("\n")[2]
-                raise RunError(f"a replay of the option {change.description!r} failed: {reason}")
-        is_random = _is_random(scenario, changes)
-        evaluations = _evaluate_options(scenario, products, periods, changes, seeds, trials)
-        ranked = _rank_options(scenario, evaluations, is_random)
-        summary = WhatIfSummary(
-            scenario=scenario.name,
-            at_s=time / SECOND,
-            past_seed=scenario.branch.past_seed if scenario.branch else scenario.seed,
-            is_random=is_random,
-            confidence=1 - compute_pair_level(len(changes)),
-            product_count=len(products.sizes),
-            offered_bytes=int(products.sizes.sum()),
-            options=[option for option, _ in ranked],
-            warnings=warnings,
+        result = summarize_trials(
+            *(scenario, products, periods, changes, seeds, trials),
+            *(warnings, directory, runner.replay_count),
         )
-        result = WhatIfResult(
-            summary,
-            pl.concat(item.products for _, item in ranked),
-            pl.concat(item.volumes for _, item in ranked),
-            directory,
-            runner.replay_count,
-        )
-        write_outputs(result, scenario, changes, periods.unit)
+        page = partial(build_page, result, get_base_scenario(scenario).plan, periods.unit)
+        write_outputs(result, scenario, changes, page, SUMMARY_NAME, result.summary)
     return result

@@ -1,6 +1,6 @@
-"""The output directory of `lighttime whatif`."""
+"""The output directory of `lighttime whatif` and `lighttime passes`."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final
@@ -8,24 +8,22 @@ from typing import Final
 import msgspec
 import polars as pl
 
-from lighttime.analysis.report.page import render_page
+from lighttime.analysis.report.page import Page, render_page
 from lighttime.analysis.report.page_files import REPORT_NAME
 from lighttime.plan.csv_text import FORMULA_START
 from lighttime.plan.file_system import replace_file
 from lighttime.replay.log import archive_outputs
-from lighttime.scenario.branches import get_base_scenario
 from lighttime.scenario.changed_files import format_changed_scenario
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.writer import write_files
-from lighttime.tuner.whatif.page import build_page
 from lighttime.tuner.whatif.result import WhatIfResult
 
 SUMMARY_NAME: Final = "whatif.json"
 PRODUCTS_NAME: Final = "products.csv"
 OPTIONS_NAME: Final = "options"
 OUTPUT_NAMES: Final = (SUMMARY_NAME, PRODUCTS_NAME, REPORT_NAME, OPTIONS_NAME)
-_OPTION_HEADER: Final = "An option of `lighttime whatif`. Its change is under [branch]."
+_OPTION_HEADER: Final = "A replayed option. Its change is under [branch]."
 
 
 def _write_products(products: pl.DataFrame, path: Path) -> None:
@@ -37,11 +35,16 @@ def _write_products(products: pl.DataFrame, path: Path) -> None:
 
 
 def write_outputs(
-    result: WhatIfResult, scenario: Scenario, changes: Iterable[Change], period: str
+    result: WhatIfResult,
+    scenario: Scenario,
+    changes: Iterable[Change],
+    build_page: Callable[[], Page],
+    summary_name: str,
+    summary: msgspec.Struct,
 ) -> None:
-    """Write `result`, and `scenario` with each of `changes`. The summary is written last."""
+    """Write `result`, and `scenario` with each of `changes`. `summary` is written last."""
     directory = result.directory
-    archive_outputs(directory, OUTPUT_NAMES)
+    archive_outputs(directory, (summary_name, *OUTPUT_NAMES))
 
     def write_option(change: Change) -> None:
         settings = change_settings(scenario.settings, [change])
@@ -51,9 +54,8 @@ def write_outputs(
     with ThreadPoolExecutor() as pool:
         futures = [pool.submit(_write_products, result.products, directory / PRODUCTS_NAME)]
         futures += [pool.submit(write_option, change) for change in changes]
-        page = render_page(build_page(result, get_base_scenario(scenario).plan, period))
-        write_files(directory, {REPORT_NAME: page})
+        write_files(directory, {REPORT_NAME: render_page(build_page())})
     for future in futures:
         future.result()
-    summary = msgspec.json.format(msgspec.json.encode(result.summary)).decode() + "\n"
-    write_files(directory, {SUMMARY_NAME: summary})
+    text = msgspec.json.format(msgspec.json.encode(summary)).decode() + "\n"
+    write_files(directory, {summary_name: text})

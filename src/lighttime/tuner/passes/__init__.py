@@ -1,0 +1,1 @@
+"""`lighttime passes`: which passes to request, and which to release."""

@@ -1,0 +1,105 @@
+"""Measures what each requested or released pass is worth."""
+
+from collections.abc import Callable, Sequence
+from typing import Final
+
+import numpy as np
+
+from lighttime.plan.constants import SECOND
+from lighttime.replay.outcome import Outcome
+from lighttime.replay.paired import estimate_difference
+from lighttime.scenario.change_types import NewContact
+from lighttime.scenario.formats.times import describe_plan_time
+from lighttime.scenario.model import Scenario
+from lighttime.tuner.passes.inventory import Track
+from lighttime.tuner.passes.release import compute_mean_latency
+from lighttime.tuner.passes.result import PassContact, PassEffect, PassResult
+from lighttime.tuner.passes.trials import Case, PassTrials, Tracks, compute_cost
+
+EFFECT_TRIAL_COUNT: Final = 32  # for all requested passes, unless they are more
+_MEASURES: Final[tuple[Callable[[Outcome], float], ...]] = (
+    compute_cost,
+    lambda outcome: outcome.missed_count,
+    lambda outcome: outcome.missed_bytes,
+    lambda outcome: compute_mean_latency(outcome) / SECOND,
+)
+
+
+def describe_track(scenario: Scenario, track: Track) -> tuple[str, str, str]:
+    """Return the nodes, the start and the end of `track`, in the times of the scenario's files."""
+    plan, reference = scenario.plan, scenario.time_reference
+
+    def get_offset(contact: NewContact) -> int:
+        is_received = contact.destination in reference and contact.source not in reference
+        return contact.delay * is_received + scenario.start * (not plan.has_epoch)
+
+    return (
+        "<->".join(plan.nodes[node].name for node in track.nodes),
+        describe_plan_time(plan, min(item.start + get_offset(item) for item in track.contacts)),
+        describe_plan_time(plan, max(item.end + get_offset(item) for item in track.contacts)),
+    )
+
+
+def _measure_pass(
+    trials: PassTrials, track: Track, kept: list[Case], removed: list[Case], is_random: bool
+) -> PassResult:
+    scenario = trials.inventory.scenario
+    plan, pairs = scenario.plan, [*zip(*map(trials.measure_cases, (kept, removed)), strict=True)]
+    differences = (
+        estimate_difference(
+            np.array([measure(new) - measure(old) for old, new in pairs]), is_random
+        )
+        for measure in _MEASURES
+    )
+    contacts = [
+        PassContact(
+            plan.nodes[item.source].name,
+            plan.nodes[item.destination].name,
+            plan.link_types[item.link_type],
+            *((time + scenario.start) / SECOND for time in (item.start, item.end)),
+        )
+        for item in track.contacts
+    ]
+    return PassResult(
+        *describe_track(scenario, track),
+        start_s=min(item.start_s for item in contacts),
+        end_s=max(item.end_s for item in contacts),
+        contacts=contacts,
+        effect=PassEffect([case.seed for case in kept], *differences),
+    )
+
+
+def _get_value(item: PassResult) -> tuple[float, float]:
+    return item.effect.cost.mean, item.effect.mean_latency_s.mean
+
+
+def list_request_cases(requested: Tracks, seeds: Sequence[int]) -> list[list[Case]]:
+    """Return the cases of the whole request, and then of the request without each pass."""
+    seeds = seeds[: max(1, EFFECT_TRIAL_COUNT // max(1, len(requested)))]
+    sets = [requested[:index] + requested[index + 1 :] for index in range(len(requested))]
+    return [[Case(seed, tracks) for seed in seeds] for tracks in (requested, *sets)]
+
+
+def measure_requests(
+    trials: PassTrials, requested: Tracks, seeds: Sequence[int], is_random: bool
+) -> list[PassResult]:
+    """Omit each pass from the whole request, in the first of `seeds`."""
+    kept, *groups = list_request_cases(requested, seeds)
+    results = [
+        _measure_pass(trials, track, kept, removed, is_random)
+        for track, removed in zip(
+            trials.inventory.allocate_antennas(requested), groups, strict=True
+        )
+        if track.contacts
+    ]
+    return sorted(results, key=_get_value, reverse=True)
+
+
+def measure_releases(trials: PassTrials, released: Tracks, is_random: bool) -> list[PassResult]:
+    """Release each pass alone in the scenario's own sample, as the search has done."""
+    case = Case(trials.own_seed)
+    results = [
+        _measure_pass(trials, track, [case], [case._replace(released=(track,))], is_random)
+        for track in released
+    ]
+    return sorted(results, key=_get_value)

@@ -1,0 +1,117 @@
+"""Finds planned passes that can be released together without a higher cost."""
+
+from collections.abc import Sequence
+from typing import Final
+
+from lighttime.replay.outcome import Outcome
+from lighttime.tuner.passes.inventory import Track
+from lighttime.tuner.passes.shortlist import Shortlist
+from lighttime.tuner.passes.trials import (
+    COST_TOLERANCE,
+    Case,
+    PassTrials,
+    Tracks,
+    compute_cost,
+    list_prefix_lengths,
+)
+
+GROUP_COUNT: Final = 16  # the prefixes that one step tests
+MAX_GROUP_TRIAL_COUNT: Final = 48  # that a selection starts; its last step may exceed it
+MAX_FITTED_COUNT: Final = 3  # of the samples that one failed verification adds
+MAX_VERIFICATION_COUNT: Final = 4
+
+
+def compute_mean_latency(outcome: Outcome) -> float:
+    counts = [item.delivered_count for item in outcome.priorities]
+    total = sum(item.mean_latency * item.delivered_count for item in outcome.priorities)
+    return total / max(1, sum(counts))
+
+
+class ReleaseSearch:
+    """A release must cost nothing both with and without `requested`, which may be refused."""
+
+    def __init__(self, trials: PassTrials, requested: Tracks) -> None:
+        self._trials = trials
+        self._requests = [*dict.fromkeys([(), requested])]
+
+    def _list_cases(self, released: Sequence[Track], seeds: Sequence[int]) -> list[Case]:
+        return [Case(seed, item, tuple(released)) for seed in seeds for item in self._requests]
+
+    def _measure_increase(self, case: Case, next_cases: Sequence[Case]) -> float:
+        """Return the cost of `case` above that of its sample without the release."""
+        pair = [case._replace(released=()), case]
+        before, after = map(compute_cost, self._trials.measure_cases(pair, next_cases))
+        return after - before
+
+    def rank_passes(self, tracks: Sequence[Track], count: int) -> list[Track]:
+        """Release each of the `count` least needed `tracks` alone, in the scenario's own sample.
+
+        Returns those that cost nothing, by their effect on the latency.
+        """
+        trials, seed = self._trials, self._trials.own_seed
+        trials.label = "Releasing single passes"
+        if len(tracks) > count:
+            config = trials.build_config(Case(seed))
+            shortlist = Shortlist(config.plan, config.settings, config.plan.contacts, tracks)
+            tracks = shortlist.rank_releases()[:count]
+        cases = [Case(seed, (), (track,)) for track in tracks]
+        baseline, *outcomes = trials.measure_cases([Case(seed), *cases])
+        latencies = {
+            track: compute_mean_latency(outcome)
+            for track, outcome in zip(tracks, outcomes, strict=True)
+            if compute_cost(outcome) <= compute_cost(baseline) + COST_TOLERANCE
+        }
+        return sorted(latencies, key=latencies.__getitem__)
+
+    def select_passes(self, tracks: Sequence[Track], seeds: Sequence[int]) -> Tracks:
+        """Release ever longer prefixes of `tracks`. Skip a group that costs in any of `seeds`."""
+        self._trials.label = "Releasing passes together"
+        released, trial_count = Tracks(), 0
+        while tracks and trial_count < MAX_GROUP_TRIAL_COUNT:
+            lengths = list_prefix_lengths(len(tracks), GROUP_COUNT)
+            sets = [(*released, *tracks[:length]) for length in lengths]
+            # The whole rest comes first, and ends the search if it costs nothing.
+            cases = [self._list_cases(items, seeds) for items in (sets[-1], *sets)]
+            trial_count += len(sets)
+            for index, group in enumerate(cases):
+                following = [case for items in cases[index:] for case in items]
+                is_free = all(
+                    self._measure_increase(case, following) <= COST_TOLERANCE for case in group
+                )
+                if is_free and not index:
+                    return sets[-1]
+                if is_free:
+                    released = sets[index - 1]
+                elif index:
+                    tracks = tracks[lengths[index - 1] :]
+                    break
+        return released
+
+    def list_costly_seeds(self, released: Tracks, seeds: Sequence[int]) -> list[int]:
+        """Return no seed unless the mean cost rises; else those that cost more, the worst first."""
+        self._trials.label = "Verifying on unseen samples"
+        cases = self._list_cases(released, seeds)
+        self._trials.measure_cases(cases + self._list_cases((), seeds))
+        increases = {case: self._measure_increase(case, []) for case in cases}
+        costly_cases = [
+            case
+            for requested in self._requests
+            for group in [[case for case in cases if case.requested == requested]]
+            if sum(map(increases.__getitem__, group)) > COST_TOLERANCE
+            for case in group
+            if increases[case] > 0
+        ]
+        costly_cases.sort(key=increases.__getitem__, reverse=True)
+        return [*dict.fromkeys(case.seed for case in costly_cases)]
+
+    def find_release(self, tracks: Sequence[Track], seeds: list[int]) -> tuple[Tracks, list[int]]:
+        """Return some of `tracks`, and unseen samples on which they cost nothing; first `seeds`."""
+        fitted_seeds = [self._trials.own_seed]
+        for attempt in range(MAX_VERIFICATION_COUNT):
+            if not (tracks := self.select_passes(tracks, fitted_seeds)):
+                break
+            unseen_seeds = self._trials.draw_seeds(len(seeds)) if attempt else seeds
+            if not (costly_seeds := self.list_costly_seeds(tracks, unseen_seeds)):
+                return tracks, unseen_seeds
+            fitted_seeds = costly_seeds[:MAX_FITTED_COUNT] + fitted_seeds
+        return (), seeds
