@@ -131,12 +131,15 @@ class SampleModel:
     def replace_scenario(self, scenario: Scenario, changes: Sequence[Change]) -> "SampleModel":
         """Return the model of `scenario`, which is `self.scenario` with `changes`.
 
-        `scenario` may lack links that have no contacts.
+        `scenario` may lack links that have no contacts, and have further ones.
         """
         if not (self.contacts or self.measured_outages):
             return replace(self, scenario=scenario)
         old_links = {name: link for link, name in enumerate(list_link_names(self.scenario.plan))}
-        links = [old_links[name] for name in list_link_names(scenario.plan)]
+        known_links = np.array([old_links.get(name, -1) for name in list_link_names(scenario.plan)])
+        # A further link gets the offset of the next known one, and thus no rows.
+        links = np.where(known_links < 0, len(old_links), known_links)
+        links = np.minimum.accumulate(links[::-1])[::-1]
 
         def select_links(table: ContactTable) -> ContactTable:
             return replace(table, offsets=table.offsets[[*links, -1]])
@@ -154,7 +157,7 @@ class SampleModel:
             scenario=scenario,
             contacts=contacts,
             error_models=[
-                (np.flatnonzero(np.isin(links, members)).tolist(), error_model)
+                (np.flatnonzero(np.isin(known_links, members)).tolist(), error_model)
                 for members, error_model in self.error_models
             ],
             measured_outages=[

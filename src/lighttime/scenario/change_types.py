@@ -5,9 +5,10 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from lighttime.plan.constants import NEVER
-from lighttime.plan.model import UNSTATED, ContactTable, Flow, IntArray, Schedule
+from lighttime.plan.model import ContactTable, Flow, IntArray, Schedule
 from lighttime.plan.settings import Settings
 from lighttime.scenario.conditions import ContactInputs
+from lighttime.scenario.conditions import NewContact as NewContact
 from lighttime.scenario.run_config import Crash, PlanRevision
 from lighttime.scenario.schema import CancellationTable, FaultTable, ProductTable
 
@@ -41,20 +42,6 @@ class AddedContact(NamedTuple):
     template_time: int
 
 
-class NewContact(NamedTuple):
-    """A one-way contact with its own values, between node indexes. The plan may lack its link."""
-
-    source: int
-    destination: int
-    link_type: int
-    start: int
-    end: int
-    rate: int
-    delay: int
-    loss: float = 0.0
-    acquisition_time: int = UNSTATED  # by default, that of the link's planned passes
-
-
 class Change(msgspec.Struct, frozen=True):
     """All times are plan times, which count from `Scenario.start`."""
 
@@ -73,7 +60,8 @@ class Change(msgspec.Struct, frozen=True):
     relaxations: tuple[Relaxation, ...] = ()  # faults and limits to remove
     rate_factors: tuple[tuple[int, float], ...] = ()  # links, and a factor for all their rates
     # `assignments` and the fields below hold from this time, and no node knows of them earlier.
-    # The other edits above are always known from the start. The fields below need a `time`.
+    # The other edits above are always known from the start, like `new_contacts` without a `time`.
+    # The other fields below need one.
     time: int | None = None
     cancellations: tuple[CancellationTable, ...] = ()
     new_contacts: tuple[NewContact, ...] = ()  # added after `cancellations`
@@ -85,7 +73,7 @@ class Change(msgspec.Struct, frozen=True):
         """Whether the user gets it as a scenario's files, instead of options of `run`."""
         return (
             self.is_request
-            or bool(self.added_contacts or self.rate_factors)
+            or bool(self.added_contacts or self.new_contacts or self.rate_factors)
             or self.time is not None
         )
 
@@ -97,7 +85,8 @@ class Change(msgspec.Struct, frozen=True):
     def edits_base(self) -> bool:
         """Whether it has edits of the plan that nodes know from the start."""
         edits = self.added_contacts, self.kept_counts, self.deferred_rows, self.rate_factors
-        return any((*edits, self.lost_pass, self.crash)) or self.load != 1
+        new_contacts = self.time is None and self.new_contacts
+        return any((*edits, new_contacts, self.lost_pass, self.crash)) or self.load != 1
 
 
 class Branch(msgspec.Struct, frozen=True, eq=False):

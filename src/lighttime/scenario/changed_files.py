@@ -40,7 +40,9 @@ def _list_contact_remarks(scenario: Scenario, changes: Sequence[Change]) -> Iter
     if scenario.revisions:
         yield "Change the first plan and each update. Add only the time that a file lacks,"
         yield "also where it does not have the contact that a line names."
-    changed = reduce(change_scenario, changes, scenario).plan.contacts
+    # Candidate passes take only free antennas, and can add links.
+    additions = (change for change in changes if change.added_contacts)
+    changed = reduce(change_scenario, additions, scenario).plan.contacts
     lost = subtract_contacts(plan.contacts, changed)
     for link in np.unique(lost.link).tolist():
         duration = describe_duration(int((lost.end - lost.start)[lost.link == link].sum()))
@@ -56,7 +58,7 @@ def list_request_lines(
     assignments = (item for change in changes for item in change.assignments)
     lines = expand_assignments(settings, assignments)
     lines += [line for change in changes for line in change.details]
-    if any(change.added_contacts for change in changes):
+    if any(change.added_contacts or change.new_contacts for change in changes):
         lines += (f"# {text}" for text in _list_contact_remarks(scenario, changes))
     return lines
 

@@ -213,6 +213,9 @@ def _edit_base(scenario: Scenario, change: Change) -> Scenario:
             for link, *times in change.added_contacts
         ]
         scenario = change_schedule(scenario, partial(_add_contacts, contacts=contacts))
+    if change.new_contacts and change.time is None:
+        addition = Change("", time=0, new_contacts=change.new_contacts)
+        scenario = replace(branch_scenario(scenario, addition), branch=None)
     plan = scenario.plan
     flows = list(plan.flows)
     for index, kept_count in change.kept_counts:

@@ -1,12 +1,12 @@
 """What happens to a plan's links and nodes: faults, the error model and the actual contacts."""
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import Meta
 
 from lighttime.plan.constants import NEVER
-from lighttime.plan.model import ContactTable, Schedule
+from lighttime.plan.model import UNSTATED, ContactTable, Schedule
 from lighttime.plan.settings import PositiveDuration
 from lighttime.scenario.run_config import Crash, PlanRevision
 
@@ -68,6 +68,20 @@ class UncutContacts(msgspec.Struct, frozen=True, eq=False):
     revisions: list[PlanRevision]
 
 
+class NewContact(NamedTuple):
+    """A one-way contact with its own values, between node indexes. The plan may lack its link."""
+
+    source: int
+    destination: int
+    link_type: int
+    start: int
+    end: int
+    rate: int
+    delay: int
+    loss: float = 0.0
+    acquisition_time: int = UNSTATED  # by default, that of the link's planned passes
+
+
 class ContactInputs(msgspec.Struct, frozen=True, eq=False):
     """The fields of a `Scenario` that, with its plan, give a run's contacts and crashes."""
 
@@ -77,3 +91,4 @@ class ContactInputs(msgspec.Struct, frozen=True, eq=False):
     error_model: ErrorModel
     uncut: UncutContacts | None
     time_reference: tuple[int, ...] = ()
+    candidate_contacts: tuple[NewContact, ...] = ()

@@ -67,6 +67,7 @@ def build_scenario(
     submissions: Rows | Path | str | None = None,
     actual_contacts: Rows | Path | str | None = None,
     backlog: Rows | Path | str | None = None,
+    candidate_passes: Rows | Path | str | None = None,
     **keys: Any,
 ) -> Scenario:
     """Return the scenario with these tables, and with the `keys` of `scenario.toml`."""
@@ -75,6 +76,7 @@ def build_scenario(
         "submissions": submissions,
         "actual_contacts": actual_contacts,
         "backlog": backlog,
+        "candidate_passes": candidate_passes,
     }
     with open_table_files() as files:
         paths = {

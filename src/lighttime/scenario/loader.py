@@ -19,7 +19,13 @@ from lighttime.plan.settings_file import apply_settings_table, load_settings
 from lighttime.plan.toml_file import read_toml
 from lighttime.plan.units import describe_duration, format_duration, parse_duration
 from lighttime.scenario import schema
-from lighttime.scenario.change_files import ChangeReader, apply_option
+from lighttime.scenario.change_files import (
+    ChangeReader,
+    apply_option,
+    list_new_contacts,
+    read_contact_list,
+)
+from lighttime.scenario.change_types import NewContact
 from lighttime.scenario.contact_checks import (
     check_link_types,
     check_not_empty,
@@ -341,6 +347,17 @@ class _ScenarioLoader:
         self.warnings += [f"{actual.path}: {warning}" for warning in warnings]
         return table
 
+    def _add_candidates(self, scenario: Scenario) -> Scenario:
+        def read_candidates(path: Path) -> list[NewContact]:
+            contacts = read_contact_list(path, scenario)
+            self.warnings += contacts.warnings
+            return list_new_contacts(contacts, scenario.plan)
+
+        rows = self._read_file(self.table.files.candidate_passes, read_candidates) or ()
+        future = (row._replace(start=max(0, row.start)) for row in rows)
+        contacts = tuple(row for row in future if row.start < row.end)
+        return replace(scenario, candidate_contacts=contacts)
+
     def _apply_branch(self, scenario: Scenario) -> Scenario:
         key_path, item = ("branch",), self.table.branch
         if item is None or self.problems:
@@ -427,7 +444,7 @@ class _ScenarioLoader:
             first_day=self.first_day,
         )
         scenario = reduce_to_usable_time(scenario, self.table.acquisition_time)
-        scenario = self._apply_branch(shift_scenario(scenario, start))
+        scenario = self._apply_branch(self._add_candidates(shift_scenario(scenario, start)))
         self.warnings += [f"{planned.path}: {text}" for text in list_loss_warnings(scenario.plan)]
         return replace(scenario, warnings=group_messages(self.warnings))
 

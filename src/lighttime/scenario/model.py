@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from lighttime.plan.model import ContactTable, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
-from lighttime.scenario.change_types import Branch
+from lighttime.scenario.change_types import Branch, NewContact
 from lighttime.scenario.conditions import MAX_SEED as MAX_SEED
 from lighttime.scenario.conditions import ContactInputs as ContactInputs
 from lighttime.scenario.conditions import CrashModel as CrashModel
@@ -36,6 +36,7 @@ class Scenario:
     uncut: UncutContacts | None = None  # None without a `start` key
     # The nodes at which the times of the planned contacts' file hold. `plan` has transmit times.
     time_reference: tuple[int, ...] = ()
+    candidate_contacts: tuple[NewContact, ...] = ()  # the view periods that can be requested
     # For further plan files: the rate and delay of `[files]`, and the day number at the epoch.
     plan_options: PlanOptions = NO_OPTIONS
     first_day: int | None = None

@@ -15,6 +15,7 @@ from lighttime.scenario.formats.times import MAX_PLAN_TIME
 SCENARIO_FILE_NAME: Final = "scenario.toml"
 SUBMISSIONS_FILE_NAME: Final = "submissions.csv"
 BACKLOG_FILE_NAME: Final = "backlog.csv"
+CANDIDATES_FILE_NAME: Final = "candidate_passes.csv"
 ADDED_CONTACTS_FILE_NAME: Final = "added_contacts.csv"
 MAX_RATE: Final = 10**12
 MAX_IPN_NUMBER: Final = (1 << 63) - 1
@@ -33,6 +34,7 @@ class FilesTable(msgspec.Struct):
     settings: str | None = None
     submissions: str | None = None
     backlog: str | None = None
+    candidate_passes: str | None = None
     format: str | None = None
     rate: Rate | None = None
     delay: PlanTime | None = None

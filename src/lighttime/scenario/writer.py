@@ -170,19 +170,24 @@ def _select_written_settings(scenario: Scenario) -> Settings:
     return msgspec.structs.replace(settings, flows=flows, hops=hops)
 
 
+def _format_new_contacts(scenario: Scenario, rows: tuple[NewContact, ...]) -> str:
+    plan = scenario.plan
+    arrays = map(np.array, zip(*rows, strict=True))
+    columns: dict[str, Any] = dict(zip(NewContact._fields, arrays, strict=True))
+    if (columns["acquisition_time"] == UNSTATED).all():
+        del columns["acquisition_time"]
+    names, lines = [node.name for node in plan.nodes], np.zeros_like(columns["start"])
+    contacts = ContactList(names, plan.link_types, line=lines, **columns)
+    return format_csv(shift_times(contacts, scenario.start))
+
+
 def _format_branch(scenario: Scenario) -> tuple[schema.BranchTable | None, dict[str, str]]:
     """Return the `[branch]` table of `scenario`, and the text of the files that it names."""
     if (branch := scenario.branch) is None:
         return None, {}
-    plan, start, change, files = scenario.plan, scenario.start, branch.change, {}
+    start, change, files = scenario.start, branch.change, {}
     if change.new_contacts:
-        arrays = map(np.array, zip(*change.new_contacts, strict=True))
-        columns: dict[str, Any] = dict(zip(NewContact._fields, arrays, strict=True))
-        if (columns["acquisition_time"] == UNSTATED).all():
-            del columns["acquisition_time"]
-        names, lines = [node.name for node in plan.nodes], np.zeros_like(columns["start"])
-        contacts = ContactList(names, plan.link_types, line=lines, **columns)
-        files[schema.ADDED_CONTACTS_FILE_NAME] = format_csv(shift_times(contacts, start))
+        files[schema.ADDED_CONTACTS_FILE_NAME] = _format_new_contacts(scenario, change.new_contacts)
     table = schema.BranchTable(
         at=branch.time + start,
         past_seed=branch.past_seed,
@@ -198,10 +203,14 @@ def _format_branch(scenario: Scenario) -> tuple[schema.BranchTable | None, dict[
 def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
     """Return the text of each file of `scenario`, by file name."""
     branch_table, branch_files = _format_branch(scenario)
+    names = schema.CCSDS_FILES
+    if candidates := scenario.candidate_contacts:
+        names = msgspec.structs.replace(names, candidate_passes=schema.CANDIDATES_FILE_NAME)
+        branch_files[schema.CANDIDATES_FILE_NAME] = _format_new_contacts(scenario, candidates)
     scenario = get_base_scenario(scenario)
     start, cut_plan = scenario.start, scenario.plan
     scenario = restore_schedule(restore_start(scenario))
-    plan, names = scenario.plan, schema.CCSDS_FILES
+    plan = scenario.plan
     nodes = [
         schema.NodeTable(
             node.name,

@@ -50,4 +50,4 @@ def estimate_pass_volumes(
     capacities = np.bincount(owners, graph.capacity, len(passes) + 1)[:-1].clip(1)
     factors = (np.median(capacities) / capacities).clip(1 / _MAX_PRICE_FACTOR, _MAX_PRICE_FACTOR)
     sizes = program.compute_arc_bytes(np.append(_MEDIAN_PRICE * factors, 0)[owners], _MAX_ROW_COUNT)
-    return np.bincount(owners, sizes, len(passes) + 1)[:-1].round()
+    return np.bincount(owners, sizes, len(passes) + 1)[:-1].astype(np.float64).round()

@@ -120,7 +120,8 @@ class PathProgram:
     def compute_arc_bytes(self, arc_costs: FloatArray, max_row_count: int) -> FloatArray:
         """Return each arc's bytes in the best flow at `arc_costs`. A delivered byte is worth 1."""
         flow = self._solve_flow(1.0, max_row_count, arc_costs)
-        return np.bincount(flow.arcs, flow.sizes.repeat(np.diff(flow.offsets)), len(arc_costs))
+        sizes = flow.sizes.repeat(np.diff(flow.offsets))
+        return np.bincount(flow.arcs, sizes, len(arc_costs)).astype(np.float64)
 
     def route_greedily(self, load: float, target_size: float = math.inf) -> IntArray | None:
         sizes = load * self._sizes.astype(np.float64)

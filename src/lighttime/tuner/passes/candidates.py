@@ -33,12 +33,13 @@ def _read_contacts(path: Path, inventory: PassInventory) -> tuple[list[NewContac
 def read_candidates(
     source: CandidateSource | None, inventory: PassInventory
 ) -> tuple[list[Track], list[str]]:
-    """Return the passes of `source` that can be requested, and warnings."""
-    if source is None:
-        return [], []
-    with open_table_files() as files:
-        contacts, warnings = _read_contacts(Path(files.save_table("candidates", source)), inventory)
-    warnings = files.shorten_paths(warnings)
+    """Return the usable passes of `source` or else of the scenario, and warnings."""
+    contacts, warnings = [*inventory.scenario.candidate_contacts], list[str]()
+    if source is not None:
+        with open_table_files() as files:
+            path = Path(files.save_table("candidates", source))
+            contacts, warnings = _read_contacts(path, inventory)
+        warnings = files.shorten_paths(warnings)
     tracks = group_tracks(inventory.scenario.plan, contacts)
     candidates = inventory.list_candidates(tracks)
     if count := len(tracks) - len(candidates):

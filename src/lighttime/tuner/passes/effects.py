@@ -8,10 +8,7 @@ import numpy as np
 from lighttime.plan.constants import SECOND
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.paired import estimate_difference
-from lighttime.scenario.change_types import NewContact
-from lighttime.scenario.formats.times import describe_plan_time
-from lighttime.scenario.model import Scenario
-from lighttime.tuner.passes.inventory import Track
+from lighttime.tuner.passes.inventory import Track, describe_track
 from lighttime.tuner.passes.release import compute_mean_latency
 from lighttime.tuner.passes.result import PassContact, PassEffect, PassResult
 from lighttime.tuner.passes.trials import Case, PassTrials, Tracks, compute_cost
@@ -23,21 +20,6 @@ _MEASURES: Final[tuple[Callable[[Outcome], float], ...]] = (
     lambda outcome: outcome.missed_bytes,
     lambda outcome: compute_mean_latency(outcome) / SECOND,
 )
-
-
-def describe_track(scenario: Scenario, track: Track) -> tuple[str, str, str]:
-    """Return the nodes, the start and the end of `track`, in the times of the scenario's files."""
-    plan, reference = scenario.plan, scenario.time_reference
-
-    def get_offset(contact: NewContact) -> int:
-        is_received = contact.destination in reference and contact.source not in reference
-        return contact.delay * is_received + scenario.start * (not plan.has_epoch)
-
-    return (
-        "<->".join(plan.nodes[node].name for node in track.nodes),
-        describe_plan_time(plan, min(item.start + get_offset(item) for item in track.contacts)),
-        describe_plan_time(plan, max(item.end + get_offset(item) for item in track.contacts)),
-    )
 
 
 def _measure_pass(

@@ -13,6 +13,7 @@ from lighttime.plan.model import ContactTable, Plan
 from lighttime.scenario.antennas import AntennaPool, find_wired_links, reserve_antennas
 from lighttime.scenario.change_types import Change, NewContact
 from lighttime.scenario.faults import find_links
+from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import find_passes, subtract_contacts
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.schema import CancellationTable
@@ -40,6 +41,21 @@ class Track(NamedTuple):
     def volume(self) -> int:
         """The bytes that both directions can carry."""
         return sum((item.end - item.start) * item.rate for item in self.contacts) // (8 * SECOND)
+
+
+def describe_track(scenario: Scenario, track: Track) -> tuple[str, str, str]:
+    """Return the nodes, the start and the end of `track`, in the times of the scenario's files."""
+    plan, reference = scenario.plan, scenario.time_reference
+
+    def get_offset(contact: NewContact) -> int:
+        is_received = contact.destination in reference and contact.source not in reference
+        return contact.delay * is_received + scenario.start * (not plan.has_epoch)
+
+    return (
+        "<->".join(plan.nodes[node].name for node in track.nodes),
+        describe_plan_time(plan, min(item.start + get_offset(item) for item in track.contacts)),
+        describe_plan_time(plan, max(item.end + get_offset(item) for item in track.contacts)),
+    )
 
 
 def list_contacts(plan: Plan, table: ContactTable) -> list[NewContact]:

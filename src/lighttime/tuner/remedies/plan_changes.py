@@ -17,6 +17,7 @@ from lighttime.scenario.model import Scenario
 from lighttime.solvers.capacity import CapacityBound
 from lighttime.solvers.derived import round_up_lifetime
 from lighttime.solvers.derived_hops import round_up_significant
+from lighttime.tuner.passes.advice import list_candidate_requests
 from lighttime.tuner.remedies.deferrals import list_deferrable_flows, list_deferrals
 from lighttime.tuner.remedies.pass_requests import PassRequests
 from lighttime.tuner.remedies.reduction import (
@@ -128,18 +129,30 @@ def list_limit_series(
 
 
 def list_pass_series(
-    scenario: Scenario, plan: Plan, outcomes: list[Outcome], proof: CapacityBound | None
+    scenario: Scenario,
+    plan: Plan,
+    outcomes: list[Outcome],
+    proof: CapacityBound | None,
+    *,
+    keeps_draws: bool = False,
 ) -> list[Series]:
-    """Return ever more of the extended passes, and of the added ones: from one to all."""
-    _, links = find_binding_resources(plan, proof, outcomes[0])
-    requests = PassRequests(scenario, plan, outcomes, links)
+    """Return ever more of the extended passes, and of the added ones: from one to all.
+
+    A scenario with candidates gets only those. See `list_candidate_requests` for `keeps_draws`.
+    """
+    if scenario.candidate_contacts:
+        requests = {ADDITION_GROUP: list_candidate_requests(scenario, plan, outcomes, keeps_draws)}
+    else:
+        _, links = find_binding_resources(plan, proof, outcomes[0])
+        list_requests = PassRequests(scenario, plan, outcomes, links).list_requests
+        requests = {group: list_requests(group) for group in (EXTENSION_GROUP, ADDITION_GROUP)}
     return [
         [
             join_parts(group, parts[: math.ceil(len(parts) ** (step / (STEP_COUNT - 1)))])
             for step in range(STEP_COUNT)
         ]
-        for group in (EXTENSION_GROUP, ADDITION_GROUP)
-        if (parts := requests.list_requests(group))
+        for group, parts in requests.items()
+        if parts
     ]
 
 

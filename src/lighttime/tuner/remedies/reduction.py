@@ -29,11 +29,18 @@ class Reduction(NamedTuple):
     is_minimal: bool  # False if the budget ended first
 
 
+def _compute_pass_duration(part: Change) -> int:
+    durations = [row.end - row.start for row in part.added_contacts]
+    for link in {row[:3] for row in part.new_contacts}:
+        durations.append(sum(row.end - row.start for row in part.new_contacts if row[:3] == link))
+    return max(durations)
+
+
 def join_parts(group: str, parts: Sequence[Change]) -> Change:
     """Return one change that makes all `parts`: passes or deferrals of the kind `group`."""
     subject = join_names(part.description for part in parts)
     if group != DEFERRAL_GROUP and len(parts) > 1:
-        duration = sum(max(row.end - row.start for row in part.added_contacts) for part in parts)
+        duration = sum(map(_compute_pass_duration, parts))
         subject = f"{len(parts):,} passes, {describe_duration(duration)} in all: {subject}"
     elif group != DEFERRAL_GROUP:
         subject = f"the pass {subject}"
@@ -44,6 +51,8 @@ def join_parts(group: str, parts: Sequence[Change]) -> Change:
         kept_counts=tuple(item for part in parts for item in part.kept_counts),
         deferred_rows=tuple(item for part in parts for item in part.deferred_rows),
         details=tuple(item for part in parts for item in part.details),
+        time=parts[0].time if parts else None,
+        new_contacts=tuple(item for part in parts for item in part.new_contacts),
         is_request=True,
         parts=tuple(parts),
     )

@@ -52,7 +52,8 @@ def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> Candidate
         return Candidates(corrections)
     limit_series, pass_series = list_limit_series(plan, [outcome], None), []
     if run_config.contact_inputs:  # otherwise the faults outside the run's passes are unknown
-        pass_series = list_pass_series(rebuild_scenario(run_config), plan, [outcome], None)
+        scenario = rebuild_scenario(run_config)
+        pass_series = list_pass_series(scenario, plan, [outcome], None, keeps_draws=True)
     return Candidates(
         corrections,
         select_effective(list_delivery_changes(hops, settings, [outcome])),
