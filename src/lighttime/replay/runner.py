@@ -20,7 +20,7 @@ from itertools import count
 from pathlib import Path
 from typing import Final, TypeVar
 
-from lighttime.emulator.shards.driver import choose_job_count, count_useful_jobs
+from lighttime.emulator.shards.driver import choose_job_count
 from lighttime.plan.cgroup import check_job_count, count_usable_cores
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.errors import InputError
@@ -43,8 +43,6 @@ WORKER_MEMORY_PER_CONTACT: Final = 1000
 ABORT_TIMEOUT: Final = 2  # seconds after a deadline for which a batch awaits its aborted trials
 ABORT_SHARE: Final = 0.01  # of the time for which such a trial has run, if that is longer
 TIMING_SECONDS: Final = 20
-# Shards wait for each other about half of the time, in which those of other trials can run.
-JOBS_PER_CORE: Final = 2
 POLL_INTERVAL: Final = 0.2  # seconds between checks for a returned host, a deadline or a stop
 MAX_WORKER_FAILURE_COUNT: Final = 8  # per trial; more suggest that the trial itself is the cause
 # A trial on a host or an executor is duplicated once it has taken this multiple of the longest
@@ -200,6 +198,7 @@ class TrialRunner:
         """Run `trial` in the calling thread for at most `seconds`, and log its result."""
         self.observer.show_progress(label, 0, 1)
         result = worker.run_trial(self.model, trial, driver, ReplayLimits(seconds))
+        self._cost.add_result(result, trial.load)
         self._log_result(key := self._log.compute_key(trial), result)
         self._report_errors([key])
 
@@ -288,14 +287,18 @@ class TrialRunner:
         return {item.key for item in self._running.values() if not item.is_killed}
 
     def _show_estimate(self, open_keys: set[str], total_count: int) -> None:
-        """Extrapolate from the mean speed of the running trials of `open_keys`."""
+        """Extrapolate from the running trials of `open_keys`, and the longest finished one."""
         running = {future: item for future, item in self._running.items() if item.key in open_keys}
         shares = [item.reservation.pool.get_progress(future) for future, item in running.items()]
         if any(shares):
             duration = sum(time.monotonic() - item.start_time for item in running.values())
             open_count = max(0, len(open_keys) - sum(shares))
             round_count = max(open_count / len(shares), 1 - min(shares))
-            seconds = round_count * duration / sum(shares)
+            seconds = (
+                round_count
+                * (duration + self._max_seconds)
+                / (sum(shares) + bool(self._max_seconds))
+            )
             self.observer.show_estimate(1 - open_count / total_count, seconds)
 
     def _set_pending(
@@ -368,10 +371,9 @@ class TrialRunner:
                 trial.load, seconds, needed_count if key in self._needed_keys else None
             )
             if reservation := self._allocator.reserve_worker(trial.load, request):
-                job_count = min(
-                    reservation.job_count, count_useful_jobs(len(self.model.scenario.plan.nodes))
+                limits = ReplayLimits(
+                    seconds, reservation.memory_bytes, max_burst_count, reservation.core_count
                 )
-                limits = ReplayLimits(seconds, reservation.memory_bytes, max_burst_count, job_count)
                 future = reservation.pool.submit_trial(self._pending.pop(key), limits)
                 self._running[future] = _RunningTrial(key, trial, reservation, time.monotonic())
             else:
@@ -473,10 +475,8 @@ def open_runner(
             pools = [create_pool(model, executor, core_count)]
         else:
             workers = resources.enter_context(contextlib.closing(LocalWorkers(model, core_count)))
-            pool = WorkerPool(workers.submit_trial, core_count, memory_bytes)
+            pool = WorkerPool(workers.submit_trial, core_count, memory_bytes, has_shards=True)
             pool.kill_trial, pool.get_progress = workers.kill_trial, workers.get_progress
-            # On a part of the machine, further processes would take further cores.
-            pool.jobs_per_core = JOBS_PER_CORE if core_count == count_usable_cores() else 1
             pools = [pool]
         if hosts:
             pools += resources.enter_context(hosts(model, job_count, observer))

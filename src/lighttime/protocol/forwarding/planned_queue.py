@@ -305,7 +305,7 @@ class RouteAssignment(Assignment):
         queue, holding = self._queue, bundle_range.holding
         if not bundle_range.is_speculative or queue.priority == EXPEDITED:
             return False
-        remaining_size = min(queue.size, holding.total_length - holding.offset)
+        remaining_size = min(queue.size, holding.total_length - bundle_range.get_offset())
         return not self.allocation.route.has_airtime(now, remaining_size)
 
     def _find_send_end(self, now: int, size: int, radios: list[Radio]) -> int:
@@ -368,7 +368,7 @@ class RouteAssignment(Assignment):
                 self._end_assignment(now)
 
     def _measure_next_fragment(self, sent: BundleRange) -> int:
-        """Return the size of a waiting fragment of the submission of `sent`, or 0.
+        """Return the size of the next waiting fragments of the submission of `sent`, or 0.
 
         On a contended plan, it exceeds the allocation: an overloaded relay then has all of it.
         """
@@ -378,9 +378,10 @@ class RouteAssignment(Assignment):
         if self.basis not in (BASIS_QUOTA, BASIS_SPARE) and not self.allocation.is_excess:
             return 0
         found = self._queue.find_range(sent.queue_key)
-        if found is None or found.first != sent.first or found.holding.stream != holding.stream:
+        if found is None or found.holding.stream != holding.stream:
             return 0
-        return found.encoded_size
+        is_same_submission = found.get_sequence() == sent.get_sequence()
+        return found.measure_first_submission() if is_same_submission else 0
 
     def _end_assignment(self, now: int) -> None:
         """Request another plan if this leaves bundles, or a link that they need, without work."""
