@@ -39,7 +39,7 @@ def estimate_pass_volumes(
     plan = replace(plan, flows=[*map(_expire_at_deadlines, plan.flows)])
     windows = build_windows(plan, plan.contacts.rate)
     program = build_path_program(plan, settings, windows, count_offered_bytes(plan.flows))
-    if not (program and passes):
+    if not program:
         return np.zeros(len(passes))
     graph = program.graph
     links = np.where(graph.window == STORAGE_ARC, -1, np.append(windows[LINK], 0)[graph.window])

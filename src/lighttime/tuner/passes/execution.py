@@ -29,6 +29,7 @@ from lighttime.tuner.passes.result import (
     PassesResult,
     PassesSummary,
 )
+from lighttime.tuner.passes.shortlist import Shortlist
 from lighttime.tuner.passes.text import count_on_time, extend_page
 from lighttime.tuner.passes.trials import Case, PassTrials, Tracks
 from lighttime.tuner.trials.remote import bind_hosts
@@ -39,6 +40,7 @@ from lighttime.tuner.whatif.periods import list_periods
 from lighttime.tuner.whatif.result import WhatIfResult
 
 SUMMARY_NAME: Final = "passes.json"
+RELEASE_SHARE: Final = 0.3  # of the budget, which the search for a request leaves
 
 
 @dataclass
@@ -47,7 +49,7 @@ class _Selection:
     seeds: list[int]  # to which neither the request nor the release was fitted
     released: Tracks = ()
     tested_release_count: int = 0
-    is_finished: bool = False
+    is_finished: bool = True
 
     def list_options(self) -> dict[str, tuple[Tracks, Tracks]]:
         requested, released = self.request.tracks, self.released
@@ -68,25 +70,42 @@ def _select_passes(
     parameters: PassesOptions,
     is_random: bool,
 ) -> _Selection:
-    runner, request = trials.runner, RequestSearch(trials, candidates)
-    selection = _Selection(request, trials.draw_seeds(parameters.seed_count if is_random else 1))
-    runner.deadline = time.monotonic() + parameters.budget_seconds
-    runner.idle_trials = [trials.create_trial(Case(seed)) for seed in selection.seeds]
+    runner, own_case = trials.runner, Case(trials.own_seed)
+    deadline = time.monotonic() + parameters.budget_seconds
+    seeds = trials.draw_seeds(parameters.seed_count if is_random else 1)
+    runner.idle_trials = [trials.create_trial(Case(seed)) for seed in seeds]
+    with runner.run_in_background([trials.create_trial(own_case)]):
+        config, count = trials.build_config(own_case), parameters.max_release_count
+        shortlist = Shortlist(config.plan, config.settings, config.actual, candidates)
+        if len(releasable) > count > 0:
+            planned = config.plan.contacts
+            releasable = Shortlist(
+                config.plan, config.settings, planned, releasable
+            ).rank_releases()
+    releasable = releasable[:count]
+    runner.idle_trials += [
+        trials.create_trial(own_case._replace(released=(track,))) for track in releasable
+    ]
+    selection = _Selection(request := RequestSearch(trials, shortlist), seeds)
+    runner.deadline = deadline - RELEASE_SHARE * parameters.budget_seconds * bool(releasable)
     try:
         if candidates:
             request.fit_own_sample()
-            if is_random:
-                selection.seeds = request.enlarge_request(selection.seeds)
-        if count := min(len(releasable), parameters.max_release_count):
-            search = ReleaseSearch(trials, request.tracks)
-            tracks = search.rank_passes(releasable, count)
-            selection.tested_release_count = count
-            selection.released, selection.seeds = search.find_release(tracks, selection.seeds)
-        selection.is_finished = True
+        if candidates and is_random:
+            selection.seeds = request.enlarge_request(seeds)
     except OutOfTimeError:
-        if set(request.fitted_seeds) & set(selection.seeds):
-            selection.seeds = trials.draw_seeds(len(selection.seeds))
-    runner.deadline, runner.idle_trials = math.inf, []
+        selection.is_finished = False
+        if len(request.fitted_seeds) > 1:
+            selection.seeds = trials.draw_seeds(len(seeds))
+    runner.deadline, runner.idle_trials = deadline, []
+    try:
+        search = ReleaseSearch(trials, request.tracks)
+        tracks = search.rank_passes(releasable)
+        selection.tested_release_count = len(releasable)
+        selection.released, selection.seeds = search.find_release(tracks, selection.seeds)
+    except OutOfTimeError:
+        selection.is_finished = False
+    runner.deadline = math.inf
     return selection
 
 

@@ -5,7 +5,6 @@ from typing import Final
 
 from lighttime.replay.outcome import Outcome
 from lighttime.tuner.passes.inventory import Track
-from lighttime.tuner.passes.shortlist import Shortlist
 from lighttime.tuner.passes.trials import (
     COST_TOLERANCE,
     Case,
@@ -43,17 +42,10 @@ class ReleaseSearch:
         before, after = map(compute_cost, self._trials.measure_cases(pair, next_cases))
         return after - before
 
-    def rank_passes(self, tracks: Sequence[Track], count: int) -> list[Track]:
-        """Release each of the `count` least needed `tracks` alone, in the scenario's own sample.
-
-        Returns those that cost nothing, by their effect on the latency.
-        """
+    def rank_passes(self, tracks: Sequence[Track]) -> list[Track]:
+        """Return those of `tracks` whose release alone costs nothing, by the latency it adds."""
         trials, seed = self._trials, self._trials.own_seed
         trials.label = "Releasing single passes"
-        if len(tracks) > count:
-            config = trials.build_config(Case(seed))
-            shortlist = Shortlist(config.plan, config.settings, config.plan.contacts, tracks)
-            tracks = shortlist.rank_releases()[:count]
         cases = [Case(seed, (), (track,)) for track in tracks]
         baseline, *outcomes = trials.measure_cases([Case(seed), *cases])
         latencies = {

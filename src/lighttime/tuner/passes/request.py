@@ -6,7 +6,6 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.replay.paired import Measures, rank_candidates
 from lighttime.replay.runner import OutOfTimeError
 from lighttime.tuner.passes.inventory import Track
 from lighttime.tuner.passes.shortlist import Shortlist
@@ -16,6 +15,7 @@ from lighttime.tuner.passes.trials import (
     PassTrials,
     Tracks,
     compute_cost,
+    has_lower_costs,
     list_prefix_lengths,
 )
 from lighttime.tuner.remedies.reduction import reduce_parts
@@ -90,22 +90,13 @@ class _Fit:
 class RequestSearch:
     """`tracks` is the best request so far, also after an `OutOfTimeError`."""
 
-    def __init__(self, trials: PassTrials, candidates: Sequence[Track]) -> None:
-        self._trials, self._candidates = trials, candidates
-        self._shortlist: Shortlist | None = None
+    def __init__(self, trials: PassTrials, shortlist: Shortlist) -> None:
+        self._trials, self._shortlist = trials, shortlist
         self.tracks: Tracks = ()
         self.fitted_seeds = [trials.own_seed]
 
-    def _get_shortlist(self) -> Shortlist:
-        if not self._shortlist:
-            config = self._trials.build_config(Case(self._trials.own_seed))
-            self._shortlist = Shortlist(
-                config.plan, config.settings, config.actual, self._candidates
-            )
-        return self._shortlist
-
     def _fit_samples(self, fit: _Fit) -> None:
-        fit.add_passes(self._get_shortlist())
+        fit.add_passes(self._shortlist)
         if not fit.remove_passes():
             raise OutOfTimeError
 
@@ -113,7 +104,6 @@ class RequestSearch:
         """Find the request for the scenario as `lighttime run` replays it."""
         trials = self._trials
         trials.label = "Searching for passes to request"
-        trials.runner.start_trials([trials.create_trial(Case(trials.own_seed))])
         fit = _Fit(trials, self.fitted_seeds, ())
         try:
             self._fit_samples(fit)
@@ -143,11 +133,7 @@ class RequestSearch:
             if fit.best == self.tracks:
                 break
             seeds = trials.draw_seeds(len(seeds))
-            measures = [
-                Measures(row, np.zeros_like(row))
-                for row in self._measure_costs([self.tracks, fit.best], seeds)
-            ]
-            if rank_candidates(measures, is_random=True)[0].value == 1:
+            if not has_lower_costs(*self._measure_costs([fit.best, self.tracks], seeds)):
                 break
             self.tracks, self.fitted_seeds = fit.best, fitted_seeds
         return seeds

@@ -32,7 +32,7 @@ class PassesOptions(WhatIfOptions):
             raise InputError(
                 f"max_release_count must be an integer of at least 0: {self.max_release_count!r}"
             )
-        if not (isinstance(self.budget_seconds, Real) and 0 < self.budget_seconds <= math.inf):
+        if not (isinstance(self.budget_seconds, Real) and 0 < self.budget_seconds < math.inf):
             raise InputError(f"the budget must be a positive time: {self.budget_seconds!r}")
 
 

@@ -30,8 +30,9 @@ class Shortlist:
             track: [(links[item[:3]], item.start, item.end) for item in track.contacts]
             for track in tracks
         }
-        volumes = estimate_pass_volumes(plan, settings, [*self._periods.values()])
-        self._volumes = dict(zip(self._periods, volumes.tolist(), strict=True))
+        periods = [*self._periods.values()]
+        volumes = estimate_pass_volumes(plan, settings, periods).tolist() if tracks else []
+        self._volumes = dict(zip(self._periods, volumes, strict=True))
 
     def rank_releases(self) -> list[Track]:
         """Return the passes by the bytes that the flow program needs them for, least first."""

@@ -14,6 +14,7 @@ from lighttime.tuner.passes.result import (
     PassesSummary,
     PassResult,
 )
+from lighttime.tuner.passes.trials import has_lower_costs
 from lighttime.tuner.whatif.result import OptionResult
 from lighttime.tuner.whatif.text import format_difference, format_mean
 
@@ -61,16 +62,25 @@ def describe_request(summary: PassesSummary) -> str:
             verdict = "No request is needed"
         elif not summary.candidate_count:
             verdict = "The plan misses deadlines, and there is no candidate to request"
+        elif not summary.is_finished:
+            verdict = "The plan misses deadlines, and no request was found within the budget"
         else:
             verdict = "The plan misses deadlines, and no tested set of candidates measurably helps"
         own = f" The scenario's own sample misses {own_count:,}." * summary.is_random
         return f"{verdict}. As planned: {baseline}.{own}"
     text = f"Request {_count_passes(len(summary.request))}, {_sum_durations(summary.request)}"
     if not summary.meets_deadlines:
-        text += "; this does NOT meet all deadlines, and no tested set did measurably better"
+        text += "; this does NOT meet the deadlines" + " reliably" * summary.is_random
+        text += ", and no tested set did measurably better" * summary.is_finished
     text += f". With it: {_describe_samples(summary, summary.get_option(REQUEST_NAME))}. "
     text += f"As planned: {baseline}."
     if summary.is_random:
+        costs = (
+            [sample.cost for sample in summary.get_option(name).samples]
+            for name in (REQUEST_NAME, BASELINE_NAME)
+        )
+        if not has_lower_costs(*costs):
+            text += " Chance can explain any gain in these samples."
         text += (
             f" The scenario's own sample, which the search used, misses "
             f"{summary.own_missed_count_with_request:,} instead of {own_count:,}."

@@ -5,8 +5,11 @@ from functools import cache
 from itertools import islice
 from typing import Final, NamedTuple
 
+import numpy as np
+
 from lighttime.cluster.manifest import RunError
 from lighttime.replay.outcome import Outcome
+from lighttime.replay.paired import Measures, rank_candidates
 from lighttime.replay.ranking import compute_miss_score
 from lighttime.replay.runner import TrialRunner
 from lighttime.replay.samples import Sample
@@ -29,6 +32,12 @@ class Case(NamedTuple):
 
 def compute_cost(outcome: Outcome) -> float:
     return compute_miss_score([outcome])
+
+
+def has_lower_costs(costs: Sequence[float], other_costs: Sequence[float]) -> bool:
+    """Return whether chance cannot explain that `costs` are below those of the same samples."""
+    measures = [Measures(np.array(row), np.zeros(len(row))) for row in (costs, other_costs)]
+    return rank_candidates(measures, is_random=True)[1].value > 1
 
 
 def list_prefix_lengths(count: int, step_count: int, exponent: float = 1) -> list[int]:
