@@ -67,7 +67,7 @@ def test_run_repeats_an_unseen_sample_of_the_request(result, tmp_path):
 
 
 def test_one_long_pass_is_preferred_to_two_short_ones(tmp_path):
-    short = [*make_pass("dss43", "02:35", "02:47"), *make_pass("dss43", "04:00", "04:12")]
+    short = [*make_pass("dss43", "02:35", "02:50"), *make_pass("dss43", "04:00", "04:15")]
     result = plan_inline(build_failed_scenario(), tmp_path / "short", short, max_release_count=0)
     assert len(result.request) == 2 and not result.summary.own_missed_count_with_request
     result = plan_inline(build_failed_scenario(), tmp_path, short + USEFUL, max_release_count=0)

@@ -15,9 +15,9 @@ from lighttime.tuner.passes.trials import (
 )
 
 GROUP_COUNT: Final = 16  # the prefixes that one step tests
-MAX_GROUP_TRIAL_COUNT: Final = 48  # that a selection starts; its last step may exceed it
+MAX_GROUP_TRIAL_COUNT: Final = 64  # that a selection starts; its last step may exceed it
 MAX_FITTED_COUNT: Final = 3  # of the samples that one failed verification adds
-MAX_VERIFICATION_COUNT: Final = 4
+MAX_VERIFICATION_COUNT: Final = 5
 
 
 def compute_mean_latency(outcome: Outcome) -> float:
@@ -106,4 +106,6 @@ class ReleaseSearch:
             if not (costly_seeds := self.list_costly_seeds(tracks, unseen_seeds)):
                 return tracks, unseen_seeds
             fitted_seeds = costly_seeds[:MAX_FITTED_COUNT] + fitted_seeds
+            if attempt:  # each set of samples has other losses, so refitting alone does not converge
+                tracks = tracks[: len(tracks) // 2]
         return (), seeds
