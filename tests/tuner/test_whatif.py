@@ -11,8 +11,11 @@ import pytest
 import lighttime
 from lighttime.plan.errors import InputError
 from lighttime.replay.paired import Measures, compute_t_quantile, rank_candidates
+from lighttime.tuner.whatif.options_file import read_options
 from tests.support.commands import capture_command
 from tests.support.whatif import DAY_ONE, OPTIONS, build_rover_scenario, compare_inline, make_pass
+
+NODE_NAMES = ("dss14", "dss43", "earth")
 
 
 @pytest.fixture(scope="module")
@@ -80,6 +83,61 @@ def test_repeated_command_reuses_its_replays(result, tmp_path):
         option.rank for option in compare_inline(scenario, options, tmp_path, seed_count=1).options
     ] == [1, 1]
     assert compare_inline(scenario, options, tmp_path, seed_count=2).replay_count == 2
+
+
+@pytest.mark.parametrize("error_model", [{}, {"lost": 1e-9}])
+@pytest.mark.parametrize("log_end", ["02:10", "02:00"])
+def test_end_of_an_actual_contacts_log_is_no_outage(tmp_path, error_model, log_end):
+    """All three passes before 05:00 are needed, and the log ends in or before the second."""
+    ground = {"start": f"{DAY_ONE}00:00:00Z", "end": f"{DAY_ONE}{log_end}:00Z", "delay": "10 ms"}
+    log = make_pass("dss14", "01:00", "01:30")
+    log += make_pass("dss14", "02:00", log_end) if log_end > "02:00" else []
+    log += [
+        {"source": source, "destination": destination, "rate": "1 Gbit/s", "loss": 0.0, **ground}
+        for source, destination in (("dss14", "earth"), ("earth", "dss14"))
+    ]
+    scenario = build_rover_scenario(actual_contacts=log, error_model=error_model)
+    result = compare_inline(scenario, [{}], tmp_path, at=f"{DAY_ONE}{log_end}:00Z", seed_count=2)
+    assert result.products["on_time_probability"].min() == 1
+    assert any("the samples follow the plan" in text for text in result.summary.warnings)
+
+    if log_end == "02:10":  # the ground link fails 10 minutes before the log ends
+        log[-2]["end"] = f"{DAY_ONE}02:00:00Z"
+        scenario = build_rover_scenario(actual_contacts=log, error_model=error_model)
+        result = compare_inline(scenario, [{}], tmp_path, at="130 min", seed_count=1)
+        assert result.options[0].samples[0].undelivered_count == 6
+        assert "dss14->earth" in result.summary.warnings[-1]
+
+
+def test_ineffective_parts_of_an_option_cause_warnings(tmp_path):
+    nodes = [{"name": "rover", "antennas": 1}, *({"name": name} for name in NODE_NAMES)]
+    option = {
+        "add_contacts": make_pass("dss43", "03:10", "03:20")[:1],
+        "products": [{"flow": "images", "priority": "expedited"}],
+    }
+    _, warnings = read_options([option], build_rover_scenario(nodes=nodes), 5400 * 10**9)
+    expected = "only one direction of rover->dss43", "antenna conflict", "skips 2 products"
+    assert all(part in text for part, text in zip(expected, warnings, strict=True))
+    with pytest.raises(InputError, match=r"add_contacts: invalid value \['a.csv', 'b.csv'\]"):
+        read_options([{"add_contacts": ["a.csv", "b.csv"]}], build_rover_scenario(), 0)
+
+
+def test_many_unnamed_products_share_rows_of_equal_chance(tmp_path, monkeypatch):
+    monkeypatch.setattr("lighttime.tuner.whatif.output.MAX_UNMERGED_COUNT", 100)
+    flow = {"source": "rover", "destination": "earth", "size": 100, "interval": "1 min"}
+    flows = [flow | {"name": "telemetry", "deadline": "20 min"}, flow | {"name": "logs"}]
+    result = compare_inline(build_rover_scenario(flows=flows), OPTIONS[:2], tmp_path, seed_count=2)
+    merged = pl.read_csv(tmp_path / "products.csv")
+    assert len(merged) < len(result.products) / 10
+    assert merged["name"].drop_nulls().equals(result.products["name"].drop_nulls())
+    offsets = np.append(0, merged["count"].cum_sum())
+    assert offsets[-1] == len(result.products)
+    for row, offset in zip(merged.iter_rows(named=True), offsets, strict=False):
+        products = result.products.slice(offset, row["count"])
+        assert products["sequence"][0] == row["sequence"]
+        for name in ("option", "flow", "on_time_probability"):
+            assert set(products[name]) == {row[name]}
+        assert row["margin_p5_s"] == pytest.approx(products["margin_p5_s"].min(), abs=0.001)
 
 
 def test_any_setting_can_change_at_time_zero(tmp_path):

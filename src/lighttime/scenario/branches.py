@@ -134,11 +134,11 @@ def _compute_link_times(scenario: Scenario, time: int) -> IntArray:
     return link_times
 
 
-def _require_future(plan: Plan, start: int, time: int) -> None:
+def _require_future(plan: Plan, start: int, time: int, subject: str = "it") -> None:
     if start < time:
         raise InputError(
-            f"this changes the past: it starts at {describe_plan_time(plan, start)}, before "
-            f"{describe_plan_time(plan, time)}"
+            f"this changes the past: {subject} starts at {describe_plan_time(plan, start)}, "
+            f"before {describe_plan_time(plan, time)}"
         )
 
 
@@ -176,7 +176,7 @@ def resolve_fault(scenario: Scenario, table: FaultTable, time: int) -> list[Link
 
 
 def check_new_contact(plan: Plan, contact: NewContact, time: int) -> None:
-    _require_future(plan, contact.start, time)
+    _require_future(plan, contact.start, time, "its transmission")
     if contact.start >= plan.end:
         raise InputError(f"the plan has ended by then, at {describe_plan_time(plan, plan.end)}")
     types = plan.link_type[plan.find_links(contact.source, contact.destination)].tolist()

@@ -36,6 +36,7 @@ from lighttime.scenario.contact_times import ContactAligner, replace_dates
 from lighttime.scenario.formats.reader import read_contacts
 from lighttime.scenario.formats.times import describe_plan_time, shift_times
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.pass_losses import list_loss_warnings
 from lighttime.scenario.products import check_product_rule, count_matches
 from lighttime.scenario.schema import CancellationTable, ChangeTable, FaultTable, ProductTable
 
@@ -100,6 +101,23 @@ def list_new_contacts(contacts: ContactList, plan: Plan) -> list[NewContact]:
             problems.append(f"{contacts.locate_row(row)}: {error}")
     raise_problems(problems)
     return rows
+
+
+def _describe_added_contacts(base: Plan, changed: Plan, contacts: list[NewContact]) -> list[str]:
+    """Return warnings of `contacts`, which turn `base` into `changed`."""
+    hops = dict.fromkeys((item.source, item.destination) for item in contacts)
+    warnings = [
+        f"only one direction of {base.format_hop(*hop)} is listed; the other one is not added"
+        for hop in hops
+        if hop[::-1] not in hops
+    ]
+    blocked_times = [
+        (plan.schedule.blocked.end - plan.schedule.blocked.start).sum() if plan.schedule else 0
+        for plan in (base, changed)
+    ]
+    if blocked_times[1] > blocked_times[0]:
+        warnings += list_loss_warnings(changed)
+    return warnings
 
 
 class ChangeReader:
@@ -181,11 +199,11 @@ class ChangeReader:
             with self._report_errors(item_path):
                 check_product_rule(rule, plan, self._time)
                 rules.append(rule)
-                if rule.name and (count := count_matches(rule, plan.flows, self._time)[0]):
+                if count := count_matches(rule, plan.flows, self._time)[0]:
                     self.warnings.append(
                         f"{self._document.locate(item_path)}: the rule skips "
-                        f"{format_count(count, 'product')} of {rule.name!r} created before "
-                        f"{describe_plan_time(plan, self._time)}"
+                        f"{format_count(count, 'product')} of {rule.name or rule.flow!r} created "
+                        f"before {describe_plan_time(plan, self._time)}"
                     )
         return rules
 
@@ -203,7 +221,12 @@ class ChangeReader:
             cancellations=tuple(cancellations),
             new_contacts=tuple(new_contacts),
         )
-        changed = branch_scenario(self._scenario, change) if table.faults else self._scenario
+        changed = self._scenario
+        if table.faults or new_contacts:
+            changed = branch_scenario(self._scenario, change)
+            location = self._document.locate((*key_path, "add_contacts"))
+            texts = _describe_added_contacts(self._scenario.plan, changed.plan, new_contacts)
+            self.warnings += (f"{location}: {text}" for text in texts)
         for fault, path in self._read_tables(table.faults, FaultTable, (*key_path, "faults")):
             with self._report_errors(path):
                 resolve_fault(changed, fault, self._time)

@@ -12,6 +12,7 @@ from typing import Final
 import numpy as np
 import polars as pl
 
+from lighttime.analysis.formatting import format_time
 from lighttime.cluster.manifest import RunError
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
@@ -32,6 +33,7 @@ from lighttime.scenario.branch_input import (
     load_scenario_or_run,
     parse_branch_time,
 )
+from lighttime.scenario.branch_samples import describe_actual_contacts
 from lighttime.scenario.branches import get_base_scenario
 from lighttime.scenario.change_types import Change
 from lighttime.scenario.changed_files import load_changed_scenario
@@ -208,9 +210,11 @@ def compare_options(
     time = parse_branch_time(scenario, parameters.at)
     periods = list_periods(scenario.plan, parameters.period)
     changes, warnings = read_options(options, scenario, time)
-    for warning in (warnings := scenario.warnings + warnings):
+    warnings = scenario.warnings + describe_actual_contacts(scenario, time) + warnings
+    for warning in warnings:
         observer.show_message(f"warning: {warning}")
     products = list_products(scenario, parameters.seed_count)
+    observer.show_message(f"The options hold from {format_time(scenario.plan, time)}")
     seeds = list_sample_seeds(scenario, parameters.seed_count)
     workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor
     directory = Path(output_directory)

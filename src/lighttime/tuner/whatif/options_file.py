@@ -76,7 +76,9 @@ def _read_document(
     known_warnings = describe_unused_patterns(scenario.settings, scenario.plan)
     for index, item in enumerate(items[:MAX_OPTION_COUNT]):
         key_path = ("options", index)
-        if isinstance(item, dict) and (rows := item.get("add_contacts")) is not None:
+        rows = item.get("add_contacts") if isinstance(item, dict) else None
+        is_path_list = isinstance(rows, list) and any(isinstance(row, str) for row in rows)
+        if rows is not None and not is_path_list:  # `convert_struct` refuses that with its line
             item = item | {"add_contacts": files.save_table(f"add_contacts-{index + 1}", rows)}
         if (option := document.convert_struct(item, _OptionTable, key_path)) is None:
             continue

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
+import numpy as np
 import polars as pl
 
 from lighttime.analysis.report.page import Page, render_page
@@ -23,12 +24,33 @@ SUMMARY_NAME: Final = "whatif.json"
 PRODUCTS_NAME: Final = "products.csv"
 OPTIONS_NAME: Final = "options"
 OUTPUT_NAMES: Final = (SUMMARY_NAME, PRODUCTS_NAME, REPORT_NAME, OPTIONS_NAME)
+MAX_UNMERGED_COUNT: Final = 10_000  # products; 100 options then still fit in a spreadsheet
+_MARGIN_COLUMNS: Final = ("margin_median_s", "margin_p5_s")
 _OPTION_HEADER: Final = "A replayed option. Its change is under [branch]."
 
 
-def _write_products(products: pl.DataFrame, path: Path) -> None:
+def _merge_products(products: pl.DataFrame) -> pl.DataFrame:
+    """Merge consecutive unnamed products that differ only in their times and margins."""
+    keys = pl.col("option", "flow", "size", "priority", "on_time_probability")
+    is_first = pl.any_horizontal(keys.ne_missing(keys.shift()))
+    is_named = pl.col("name").is_not_null()
+    is_first |= is_named | is_named.shift(fill_value=True)
+    first_rows = products.select(is_first).to_series().arg_true().to_numpy()
+    margins = (
+        pl.Series(name, np.fmin.reduceat(products[name].to_numpy(), first_rows), nan_to_null=True)
+        for name in _MARGIN_COLUMNS
+    )
+    counts = pl.Series("count", np.diff(first_rows, append=len(products)))
+    return products[first_rows].with_columns(*margins, counts)
+
+
+def _write_products(result: WhatIfResult, path: Path) -> None:
+    if result.summary.product_count > MAX_UNMERGED_COUNT:
+        products = _merge_products(result.products)
+    else:
+        products = result.products.with_columns(count=1)
     texts = pl.col("option", "flow", "name").str.replace(f"^{FORMULA_START}", "'${0}")
-    margins = pl.col("margin_median_s", "margin_p5_s").round(3)
+    margins = pl.col(_MARGIN_COLUMNS).round(3)
     products = products.with_columns(texts, margins, pl.col("on_time_probability").round(4))
     with replace_file(path, sync=False) as temporary_path, temporary_path.open("wb") as file:
         products.write_csv(file, datetime_format="%Y-%m-%dT%H:%M:%S%.3fZ")
@@ -52,7 +74,7 @@ def write_outputs(
         write_files(directory / OPTIONS_NAME / change.description, files)
 
     with ThreadPoolExecutor() as pool:
-        futures = [pool.submit(_write_products, result.products, directory / PRODUCTS_NAME)]
+        futures = [pool.submit(_write_products, result, directory / PRODUCTS_NAME)]
         futures += [pool.submit(write_option, change) for change in changes]
         write_files(directory, {REPORT_NAME: render_page(build_page())})
     for future in futures:

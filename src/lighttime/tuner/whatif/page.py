@@ -110,14 +110,15 @@ class _PageBuilder:
         return TextTable("Products on time, by flow", ["Flow", "Products", *self._names], rows)
 
     def tabulate_risks(self) -> TextTable | str:
-        """List first the products that the first option misses, then those that others do."""
+        """List named products first, and then by their chance in the first option."""
         chances = np.array([frame["on_time_probability"] for frame in self._frames])
         is_dropped = np.array([frame["dropped"] for frame in self._frames])
         kept_chances = np.where(is_dropped, 1, chances)
         rows = np.flatnonzero(kept_chances.min(axis=0) < 1)
         if not len(rows):
             return "No sample of any option misses a product that the option keeps."
-        order = np.lexsort((kept_chances[:, rows].mean(axis=0), kept_chances[0, rows]))
+        is_unnamed = self._frames[0]["name"].gather(rows).is_null().to_numpy()
+        order = np.lexsort((kept_chances[:, rows].mean(axis=0), kept_chances[0, rows], is_unnamed))
         shown = rows[order[:MAX_RISK_ROW_COUNT]]
         cells = []
         for row, item in zip(shown, self._frames[0][shown].iter_rows(named=True), strict=True):
@@ -140,7 +141,8 @@ class _PageBuilder:
         caption = "The share of each option's samples in which the product is on time."
         if len(shown) < len(rows):
             caption += (
-                f" These are the worst {len(shown):,} of {len(rows):,}; products.csv has all."
+                f" These are {len(shown):,} of {len(rows):,}: named products first, and then the "
+                "least chances. products.csv covers all."
             )
         headers = ["Product", "Size", "Deadline", *self._names]
         return TextTable("Chance of being on time", headers, cells, caption)
