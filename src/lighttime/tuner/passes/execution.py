@@ -78,10 +78,8 @@ def _select_passes(
         config, count = trials.build_config(own_case), parameters.max_release_count
         shortlist = Shortlist(config.plan, config.settings, config.actual, candidates)
         if len(releasable) > count > 0:
-            planned = config.plan.contacts
-            releasable = Shortlist(
-                config.plan, config.settings, planned, releasable
-            ).rank_releases()
+            planned = Shortlist(config.plan, config.settings, config.plan.contacts, releasable)
+            releasable = planned.rank_releases()
     releasable = releasable[:count]
     runner.idle_trials += [
         trials.create_trial(own_case._replace(released=(track,))) for track in releasable

@@ -106,6 +106,6 @@ class ReleaseSearch:
             if not (costly_seeds := self.list_costly_seeds(tracks, unseen_seeds)):
                 return tracks, unseen_seeds
             fitted_seeds = costly_seeds[:MAX_FITTED_COUNT] + fitted_seeds
-            if attempt:  # each set of samples has other losses, so refitting alone does not converge
+            if attempt:  # new samples have other losses, so refitting alone may never end
                 tracks = tracks[: len(tracks) // 2]
         return (), seeds
