@@ -107,6 +107,15 @@ def test_printed_options_override_more_specific_settings(tmp_path, capsys):
     assert capture_command(capsys, "run", tmp_path / "input", *options, "--require-on-time")[0] == 0
 
 
+def test_search_for_an_unneeded_store_ends_before_fragments_become_tiny(tmp_path):
+    hops = ("a", "r"), ("r", "b"), ("a", "b")
+    contacts = [item for hop in hops for item in both_ways(*hop, 0, 1000, 1e8)]
+    scenario = make_scenario(contacts, [make_flow("a", "b", count=2, size=10**8)])
+    result = sweep_minimum(scenario, tmp_path, "nodes.r.storage")
+    assert result.minimums[0].value == pytest.approx(20_000, rel=0.05)
+    assert "the traffic may not depend on it" in format_sweep(result)
+
+
 def test_no_minimum_is_stated_if_the_largest_value_fails(tmp_path):
     result = sweep_minimum(make_store_scenario(storage={"r": 10**5}), tmp_path, "flows.*.lifetime")
     assert (result.minimums[0].value, len(result.minimums[0].tested_values)) == (None, 2)

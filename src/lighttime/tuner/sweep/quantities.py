@@ -20,7 +20,11 @@ from lighttime.scenario.model import Scenario
 from lighttime.scenario.schema import MAX_RATE
 
 STEPS_PER_DOUBLING: Final = 16  # adjacent values differ by less than 5%, before their rounding
-_STORAGE_RANGE: Final = 1000, 10**15
+_MAX_STORAGE: Final = 10**15
+# A small relay store shrinks the fragments on all routes, and a replay's time grows with their
+# count. The least store is therefore this share of the traffic, within `_MIN_STORAGE_RANGE`.
+_MIN_STORAGE_SHARE: Final = 1e-4
+_MIN_STORAGE_RANGE: Final = 1000, 64_000
 _MAX_RATE_FACTOR: Final = 1024  # in either direction
 _KEY_PATTERN: Final = re.compile(r"nodes\..+\.storage|flows\..+\.lifetime|links\.(.+)\.rate")
 
@@ -82,9 +86,11 @@ def _build_setting_quantity(key: str, scenario: Scenario) -> Quantity:
     # A backlog's age counts against its lifetime.
     times = (flow.submissions.times.min(initial=0) for flow in plan.flows if flow.submissions)
     lifetime_range = 1, (plan.end - min(times, default=0)) / SECOND
+    offered_size = sum(flow.count_bytes(plan.end) for flow in plan.flows)
+    storage_range = np.clip(_MIN_STORAGE_SHARE * offered_size, *_MIN_STORAGE_RANGE), _MAX_STORAGE
     return Quantity(
         key,
-        _list_values(*_STORAGE_RANGE if is_storage else lifetime_range),
+        _list_values(*storage_range if is_storage else lifetime_range),
         format_value,
         lambda value: Change("", (f"{key}={format_value(value)}",)),
         estimate_value,
