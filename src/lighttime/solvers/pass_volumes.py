@@ -14,6 +14,7 @@ from lighttime.solvers.expansion import STORAGE_ARC, count_offered_bytes
 from lighttime.solvers.path_bound import build_path_program
 
 _MAX_ROW_COUNT: Final = 100_000_000  # about 1 s of CPU time
+_MAX_WINDOW_DESTINATION_COUNT: Final = 30_000  # a shortlist needs no convergence
 # Per byte, of a pass with the median volume. A delivered byte is worth 1, so a path with several
 # optional passes still has a gain.
 _MEDIAN_PRICE: Final = 0.05
@@ -38,7 +39,8 @@ def estimate_pass_volumes(
     """
     plan = replace(plan, flows=[*map(_expire_at_deadlines, plan.flows)])
     windows = build_windows(plan, plan.contacts.rate)
-    program = build_path_program(plan, settings, windows, count_offered_bytes(plan.flows))
+    limits = count_offered_bytes(plan.flows), _MAX_WINDOW_DESTINATION_COUNT
+    program = build_path_program(plan, settings, windows, *limits)
     if not program:
         return np.zeros(len(passes))
     graph = program.graph

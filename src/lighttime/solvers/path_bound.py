@@ -182,7 +182,11 @@ class PathProgram:
 
 
 def build_path_program(
-    plan: Plan, settings: Settings, windows: IntArray, max_offered_bytes: int
+    plan: Plan,
+    settings: Settings,
+    windows: IntArray,
+    max_offered_bytes: int,
+    max_window_destination_count: int = _MAX_WINDOW_DESTINATION_COUNT,
 ) -> PathProgram | None:
     """Return the program of `plan.flows`, or None if it is too large. This changes `windows`."""
     commodities = group_flows_by_destination(plan)
@@ -190,7 +194,7 @@ def build_path_program(
     delay = settings.processing_delay
     if (
         len(flows) > _MAX_FLOW_COUNT
-        or len(commodities) * windows.shape[1] > _MAX_WINDOW_DESTINATION_COUNT
+        or len(commodities) * windows.shape[1] > max_window_destination_count
     ):
         return None
     vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)

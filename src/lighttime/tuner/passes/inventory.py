@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from lighttime.plan.constants import SECOND
-from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.scenario.antennas import AntennaPool, find_wired_links, reserve_antennas
 from lighttime.scenario.change_types import Change, NewContact
 from lighttime.scenario.faults import find_links
@@ -66,6 +66,20 @@ def list_contacts(plan: Plan, table: ContactTable) -> list[NewContact]:
     return [NewContact(*row) for row in rows]
 
 
+def _index_passes(table: ContactTable) -> IntArray:
+    """Return the row of `find_passes` that has each row of `table`."""
+    is_first = (np.diff(table.link, prepend=-1) > 0) | (table.start != np.roll(table.end, 1))
+    return np.asarray(is_first.cumsum() - 1)
+
+
+def merge_passes(table: ContactTable) -> ContactTable:
+    """Return `find_passes`, with the mean rate of each pass."""
+    passes = find_passes(table)
+    volumes = table.rate * (table.end - table.start).astype(np.float64)
+    sums = np.bincount(_index_passes(table), volumes, len(passes.start))
+    return replace(passes, rate=np.ceil(sums / (passes.end - passes.start)).astype(np.int64))
+
+
 def remove_overlaps(contacts: Iterable[NewContact]) -> list[NewContact]:
     """Sort `contacts` by link and time. Where two overlap, the earlier one keeps the time."""
     rows: list[NewContact] = []
@@ -102,11 +116,10 @@ def group_tracks(plan: Plan, contacts: Iterable[NewContact]) -> list[Track]:
     if not (rows := remove_overlaps(contacts)):
         return []
     plan = build_contact_plan(plan, rows)
-    table, passes = plan.contacts, find_passes(plan.contacts)
-    is_first = (np.diff(table.link, prepend=-1) > 0) | (table.start != np.roll(table.end, 1))
+    indexes = find_tracks(plan, find_passes(plan.contacts))[_index_passes(plan.contacts)]
     members = defaultdict[int, list[NewContact]](list)
-    for track, row in zip(find_tracks(plan, passes)[is_first.cumsum() - 1], rows, strict=True):
-        members[int(track)].append(row)
+    for track, row in zip(indexes.tolist(), rows, strict=True):
+        members[track].append(row)
     tracks = [Track(tuple(items)) for items in members.values()]
     return sorted(tracks, key=lambda track: (track.start, track))
 
@@ -204,7 +217,7 @@ class PassInventory:
         By default they are those of ground stations or, in a plan without such passes, all.
         """
         plan, branch = self._plan, self.scenario.branch
-        passes = find_passes(plan.contacts)
+        passes = merge_passes(plan.contacts)
         links = set(range(len(plan.link_source))) - self._wired_links
         if pattern is not None:
             links &= set(find_links(pattern, None, plan))

@@ -11,6 +11,7 @@ from lighttime.tuner.passes.inventory import (
     Track,
     build_contact_plan,
     list_contacts,
+    merge_passes,
     remove_overlaps,
 )
 from lighttime.tuner.remedies.missed_routes import list_missed_routes
@@ -22,7 +23,8 @@ class Shortlist:
     def __init__(
         self, plan: Plan, settings: Settings, table: ContactTable, tracks: Sequence[Track]
     ) -> None:
-        contacts = list_contacts(plan, table) + [row for item in tracks for row in item.contacts]
+        contacts = list_contacts(plan, merge_passes(table))
+        contacts += [row for track in tracks for row in track.contacts]
         self._plan = plan = build_contact_plan(plan, remove_overlaps(contacts))
         columns = plan.link_source.tolist(), plan.link_destination.tolist(), plan.link_type.tolist()
         links = {key: link for link, key in enumerate(zip(*columns, strict=True))}

@@ -141,7 +141,7 @@ def tabulate_passes(summary: PassesSummary) -> list[TextTable]:
 
 
 def format_summary(summary: PassesSummary) -> str:
-    tables = [table.format_text() for table in tabulate_passes(summary)]
+    tables = [f"{table.title}\n{table.format_text()}\n" for table in tabulate_passes(summary)]
     return "\n".join([*tables, *map(escape_controls, list_conclusions(summary))])
 
 
