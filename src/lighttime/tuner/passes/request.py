@@ -14,7 +14,7 @@ from lighttime.tuner.passes.trials import (
     Case,
     PassTrials,
     Tracks,
-    compute_cost,
+    compute_miss_cost,
     has_lower_costs,
     list_prefix_lengths,
 )
@@ -112,7 +112,7 @@ class RequestSearch:
 
     def _measure_costs(self, sets: Sequence[Tracks], seeds: list[int]) -> np.ndarray:
         cases = [Case(seed, tracks) for tracks in sets for seed in seeds]
-        costs = [*map(compute_cost, self._trials.measure_cases(cases))]
+        costs = [*map(compute_miss_cost, self._trials.measure_cases(cases))]
         return np.reshape(costs, (len(sets), -1))
 
     def enlarge_request(self, seeds: list[int]) -> list[int]:

@@ -6,6 +6,7 @@ from itertools import islice
 from typing import Final, NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from lighttime.cluster.manifest import RunError
 from lighttime.replay.outcome import Outcome
@@ -32,6 +33,12 @@ class Case(NamedTuple):
 
 def compute_cost(outcome: Outcome) -> float:
     return compute_miss_score([outcome])
+
+
+def compute_miss_cost(outcome: Outcome) -> float:
+    """Return the cost without lateness: a product that is only less late is worth no request."""
+    priorities = [structs.replace(item, late_share_sum=0) for item in outcome.priorities]
+    return compute_cost(structs.replace(outcome, priorities=priorities))
 
 
 def has_lower_costs(costs: Sequence[float], other_costs: Sequence[float]) -> bool:
@@ -108,7 +115,7 @@ class PassTrials:
     def iterate_costs(
         self, groups: Sequence[Sequence[Case]], next_cases: Sequence[Case] = ()
     ) -> Iterator[float]:
-        """Yield the total cost of each of `groups`. The caller may stop early."""
+        """Yield the total `compute_miss_cost` of each of `groups`. The caller may stop early."""
         for index, cases in enumerate(groups):
             following = [case for group in groups[index + 1 :] for case in group]
-            yield sum(map(compute_cost, self.measure_cases(cases, [*following, *next_cases])))
+            yield sum(map(compute_miss_cost, self.measure_cases(cases, [*following, *next_cases])))
