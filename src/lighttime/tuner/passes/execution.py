@@ -13,6 +13,7 @@ from lighttime.replay.log import claim_directory
 from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
 from lighttime.replay.samples import SampleModel
 from lighttime.scenario.branch_input import load_scenario_or_run, parse_branch_time
+from lighttime.scenario.branch_samples import describe_actual_contacts
 from lighttime.scenario.branches import get_base_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.passes.candidates import CandidateSource, read_candidates
@@ -157,7 +158,8 @@ def plan_passes(
         releasable = inventory.list_releasable(parameters.release_links)
     except InputError as error:
         raise InputError(f"--release {parameters.release_links}: {error}") from error
-    for warning in (warnings := scenario.warnings + warnings):
+    warnings = scenario.warnings + describe_actual_contacts(scenario, inventory.time) + warnings
+    for warning in warnings:
         observer.show_message(f"warning: {warning}")
     products = list_products(scenario, parameters.seed_count)
     is_random = has_random_replays(scenario, [inventory.build_change(tracks)])
