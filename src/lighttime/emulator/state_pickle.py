@@ -26,9 +26,7 @@ from lighttime.emulator.pattern import get_pad
 from lighttime.scenario.run_config import RunConfig
 
 # Any other package is a plugin's, and may have state outside the object graph.
-_PACKAGES: Final = frozenset(
-    ["lighttime", "numpy", "msgspec", *sys.stdlib_module_names]
-)
+_PACKAGES: Final = frozenset(["lighttime", "numpy", "msgspec", *sys.stdlib_module_names])
 _STATE_MODULES: Final = tuple(f"lighttime.{name}." for name in ("plan", "protocol", "emulator"))
 _UNSHARED_TYPES: Final = (
     int,
