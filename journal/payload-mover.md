@@ -23,7 +23,7 @@ as for any frame that is resent after a kill.
 
 Runs with clients, captures, scripted crashes or several hosts keep the bytes in the frames, because
 they need them at once or need the threads to end. So do runs with more than 32 nodes, where we
-expect the cores to be busy anyway; that limit was not measured.
+expect the cores to be busy anyway. On 150 nodes the threads [cost a quarter more CPU time](payload-costs.md#one-path).
 
 ## Results
 

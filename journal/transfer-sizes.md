@@ -84,7 +84,7 @@ A frame had at most 32 MB, so a 128 MB block took four timers and four more fram
 the limit is 512 MB. The digest does not depend on it.
 
 With real payloads, memory is unchanged. The stores of two short runs took 1.8 and 3.2 times the disk, since each node's peak includes
-a few whole bundles.
+a few whole bundles; [payload-costs.md](payload-costs.md) has the causes.
 
 ## What binds
 
