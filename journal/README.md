@@ -16,6 +16,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [block-cost](block-cost.md) | Cost per block and per signal |
 | [bottleneck](bottleneck.md) | One bottleneck, and storage in the bound |
 | [bundle-cost](bundle-cost.md) | Cost per bundle |
+| [campaign](campaign.md) | Replaying and reading a 780-day campaign |
 | [catch-up-targets](catch-up-targets.md) | Keeping the evidence that a disk is old |
 | [check-speed](check-speed.md) | The time of `check` |
 | [check](check.md) | `check` at 1,000 nodes |
@@ -33,6 +34,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [exact-recovery](exact-recovery.md) | Exact recovery |
 | [fault-simulation](fault-simulation.md) | Fault simulation |
 | [feasible-witness](feasible-witness.md) | A witness for wide feasible plans |
+| [find-minimum](find-minimum.md) | The smallest store, lifetime or rate |
 | [first-release-figures](first-release-figures.md) | Figures of the first release |
 | [fixed-width-records](fixed-width-records.md) | Fixed-width store records |
 | [flight-software-exports](flight-software-exports.md) | Exports to ION and HDTN |
@@ -51,6 +53,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [listed-ranges](listed-ranges.md) | Ranges of listed submissions |
 | [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
 | [ltp-events](ltp-events.md) | LTP returns events |
+| [migrations](migrations.md) | One package for the formats of earlier releases |
 | [minimal-remedies](minimal-remedies.md) | Minimal remedies |
 | [mirroring](mirroring.md) | Mirroring |
 | [node-memory](node-memory.md) | Memory and cold wake-ups of 1,000 processes |
@@ -63,8 +66,10 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [plan-dialects](plan-dialects.md) | Reading other people's plans |
 | [plan-updates](plan-updates.md) | Plan updates |
 | [priority-overtaking](priority-overtaking.md) | Bulk behind a declined expedited bundle |
+| [profile-guided-build](profile-guided-build.md) | A profile-guided build, and what else an event can lose |
 | [regeneration-evidence](regeneration-evidence.md) | Evidence that payloads moved |
 | [released-bytes](released-bytes.md) | Released bytes across a kill |
+| [replay-service](replay-service.md) | One replay service, with speculative replays and disposable workers |
 | [replica-model](replica-model.md) | The model of epochs and replicas |
 | [reports](reports.md) | Reports and failure diagnosis |
 | [reservations](reservations.md) | Reserved paths for sparse forecasts |
@@ -75,6 +80,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [scenario-loading](scenario-loading.md) | Loading scenarios |
 | [search-pruning](search-pruning.md) | Searches that explored other planets |
 | [segment-batches](segment-batches.md) | Runs of bundles and batches of segments |
+| [shards](shards.md) | Shards |
 | [shown-causes](shown-causes.md) | A cause is stated only after a bound, the ledger or a replay shows it |
 | [slow-events](slow-events.md) | The slowest routing events |
 | [speed-targets](speed-targets.md) | Speed targets, misses and earlier figures |
@@ -88,8 +94,10 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [synchronization](synchronization.md) | Time synchronization |
 | [tentative-releases](tentative-releases.md) | Tentative releases |
 | [test-stability](test-stability.md) | Intermittent test failures |
+| [time-budget](time-budget.md) | Where the time goes |
 | [time-reference](time-reference.md) | Where a plan's times hold |
 | [tls](tls.md) | TLS between hosts |
+| [transfer-sizes](transfer-sizes.md) | Bundle and block sizes |
 | [transport](transport.md) | Transport |
 | [trials-across-hosts](trials-across-hosts.md) | Trials across hosts |
 | [tuner-few-replays](tuner-few-replays.md) | Tuning in few replays, and under crashes |
@@ -98,5 +106,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [tuner-sizing](tuner-sizing.md) | Sizing a week's limits in ten minutes |
 | [tuner-whole-runs](tuner-whole-runs.md) | The tuner on whole runs |
 | [tuner](tuner.md) | The tuner's search |
+| [whatif](whatif.md) | What if: one past, paired futures |
+| [whole-products](whole-products.md) | Whole products, and a track's last round trip |
 | [wide-workloads](wide-workloads.md) | Wide workloads and paced delays |
 | [zero-copy](zero-copy.md) | The payload path |
