@@ -5,7 +5,7 @@
 It samples /proc and the run's shared memory from outside, and prints:
 
 - for each phase, when half, 90% and all of the nodes had finished it, and what the cores did;
-- the states of the nodes until 90% had finished the replay, and the nodes that were furthest behind;
+- the states of the nodes until 90% had finished the replay, and which were furthest behind;
 - the CPU time of all nodes and of the busiest ones, and the number of grants.
 """
 
