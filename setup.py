@@ -61,6 +61,7 @@ COMPILED_PATTERNS = [
             "payload_verifier",
             "payloads",
             "recomputation",
+            "sync/batch_receiver",
             "sync/frame_codec",
             "sync/frame_log",
             "sync/frame_message",

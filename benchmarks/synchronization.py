@@ -19,7 +19,7 @@ from replay import LIGHTTIME, read_pss_bytes
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import read_manifest
 from lighttime.emulator.context import PHASE_RUNNING
-from lighttime.emulator.sync.table import GRANT_NUMBER, SyncTable
+from lighttime.emulator.sync.table import WAKE_COUNT, SyncTable
 
 
 def wait_for_nodes(launcher, run_directory):
@@ -40,7 +40,7 @@ def read_cpu_seconds(pid):
 def sample_counters(table, pids):
     """Return wall seconds, plan seconds, the grant count, and each node's CPU seconds."""
     cpu_times = list(map(read_cpu_seconds, pids))
-    grant_count = table.rows[:, GRANT_NUMBER].sum()
+    grant_count = table.header[WAKE_COUNT]
     return np.array([time.monotonic(), table.progress_times.min() / 1e9, grant_count, *cpu_times])
 
 

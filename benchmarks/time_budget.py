@@ -126,7 +126,7 @@ def print_nodes(observer: RunObserver) -> None:
     print("Furthest behind:", ", ".join(f"{names[node]} {n / total:.0%}" for node, n in slowest))
     busiest = np.argsort(-cpu_seconds)[:4]
     print("Busiest:", ", ".join(f"{names[node]} {cpu_seconds[node]:.0f} s" for node in busiest))
-    grant_count = int(observer.table.rows[:-1, sync.GRANT_NUMBER].sum())
+    grant_count = int(observer.table.header[sync.WAKE_COUNT])
     print(
         f"Node CPU: {cpu_seconds.sum():.0f} s, median {np.median(cpu_seconds):.1f} s; "
         f"{grant_count:,} grants of {1e6 * cpu_seconds.sum() / max(1, grant_count):.0f} µs"

@@ -43,7 +43,8 @@ from lighttime.emulator.recomputation import (
     recover_store,
     replay_frame_log,
 )
-from lighttime.emulator.sync import dispatch, scheduler, wakeup
+from lighttime.emulator.sync import dispatch, receive_kernel, scheduler, wakeup
+from lighttime.emulator.sync.atomics import get_entry_point
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.tcpcl.service import TcpclService, open_listeners
 from lighttime.emulator.unpaced_loop import UnpacedLoop
@@ -71,6 +72,13 @@ def warm_up() -> None:
     wakeup.warm_up()
     dispatch.warm_up()
     scheduler.warm_up()
+    receive_kernel.warm_up()
+    for kernel in (
+        dispatch.wait_for_dispatch,
+        wakeup.submit_report,
+        receive_kernel.read_ready_sockets,
+    ):
+        get_entry_point(kernel)
     record_index.warm_up()
     payload_kernel.warm_up()
     get_pad()

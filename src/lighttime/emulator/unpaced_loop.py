@@ -78,6 +78,7 @@ class UnpacedLoop:
         """Return after a scripted crash, or when the node must close or be paced."""
         sync = self._sync
         clock = sync.clock
+        clock.register_process()
         self._commits.attach_node()
         now = monotonic_ns()
         while not clock.header[IS_CLOSING]:
@@ -109,6 +110,7 @@ class UnpacedLoop:
                 break
             else:
                 now = sync.wait_for_grant(now, self._wake_deadline - now)
+        clock.unbind_process()
         while not self._commits.confirm_all_releases():
             sync.wait_for_input(self._status_period)
 

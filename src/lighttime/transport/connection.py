@@ -1,11 +1,13 @@
 """A non-blocking message connection on an event loop."""
 
 import contextlib
+import os
 import socket
 from collections import deque
 from itertools import islice
 from typing import Final, cast
 
+from librt.strings import BytesWriter, write_u32_le
 from mypy_extensions import mypyc_attr
 
 from lighttime.store.interface import Buffer, MessagePart, PayloadRange
@@ -61,6 +63,7 @@ class Connection:
         self.unsent_size = 0
         self._loop = loop
         self._stream = stream
+        self._descriptor = stream.fileno()
         self._read_buffer = loop.buffers.read_buffer
         self._queue: deque[MessagePart] = deque()
         self._range_sender: RangeSender | None = None
@@ -114,7 +117,11 @@ class Connection:
                 self._write_frame(records)
             return
         if size < COPY_LIMIT:
-            self._write_frame(_pack_header(size) + b"".join(cast("tuple[Buffer, ...]", parts)))
+            writer = BytesWriter()
+            write_u32_le(writer, size)
+            for part in parts:
+                writer.write(part if isinstance(part, bytes) else bytes(cast("Buffer", part)))
+            self._write_frame(writer.getvalue())
             return
         was_idle = not self.unsent_size
         self._queue.append(_pack_header(size))
@@ -127,6 +134,15 @@ class Connection:
             self._write_queue()
             if self.unsent_size:
                 self._loop.add_writer(self._stream.fileno(), self._write_queue)
+
+    def is_between_messages(self) -> bool:
+        """Return whether the next byte of the socket starts a message."""
+        return self.is_open and self._body is None and not self._header_prefix
+
+    def parse_bytes(self, data: bytes) -> None:
+        """Take up to READ_SIZE bytes that the caller has read while `is_between_messages`."""
+        self._read_buffer[: len(data)] = data
+        self._parse_frames(len(data))
 
     def is_peer_closed(self) -> bool:
         return is_peer_closed(self._stream.fileno())
@@ -152,7 +168,7 @@ class Connection:
     def _write_frame(self, frame: bytes) -> None:
         if not self.unsent_size:
             try:
-                sent_size = self._stream.send(frame)
+                sent_size = os.write(self._descriptor, frame)
             except OSError:
                 sent_size = 0  # `_write_queue` retries, and handles a persistent error
             if sent_size == len(frame):

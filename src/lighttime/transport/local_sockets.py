@@ -34,6 +34,9 @@ class LocalReceiver:
             self._has_new_connection = False
             self._loop.poll(0)
 
+    def on_read(self, connection: Connection, descriptor: int) -> None:
+        """The loop has read from `connection`, and may have closed it."""
+
     def _accept_connections(self) -> None:
         self._has_new_connection = True
         while True:
@@ -41,18 +44,20 @@ class LocalReceiver:
                 stream = self._listener.accept()[0]
             except BlockingIOError:
                 return
-            _InboundConnection(self._loop, stream, self._handle_message)
+            _InboundConnection(self, stream)
 
 
 class _InboundConnection(Connection):
-    def __init__(
-        self, loop: EventLoop, stream: socket.socket, handle_message: MessageHandler
-    ) -> None:
-        self._handle_message = handle_message
-        super().__init__(loop, stream)
+    def __init__(self, receiver: LocalReceiver, stream: socket.socket) -> None:
+        self._receiver = receiver
+        super().__init__(receiver._loop, stream)
 
     def on_message(self, data: memoryview) -> None:
-        self._handle_message(self, data)
+        self._receiver._handle_message(self, data)
+
+    def _read_available(self) -> None:
+        super()._read_available()
+        self._receiver.on_read(self, self._descriptor)
 
 
 class LocalSender:

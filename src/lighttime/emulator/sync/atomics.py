@@ -1,6 +1,7 @@
 """Sequentially consistent operations on int64 words in shared memory, for Numba kernels."""
 
 from collections.abc import Callable
+from functools import cache
 from typing import Any, Final, cast
 
 from numba import types
@@ -16,6 +17,13 @@ def declare_function(name: str, argument_count: int) -> Callable[..., int]:
     return cast("Callable[..., int]", types.ExternalFunction(name, signature))
 
 
+@cache
+def get_entry_point(kernel: Any) -> Callable[..., int]:
+    """Return `kernel`, whose arguments are words, as a function that bypasses Numba's dispatcher."""
+    signature = (_WORD,) * kernel.py_func.__code__.co_argcount
+    return cast("Callable[..., int]", kernel.compile(signature))
+
+
 def _build_pointer(context: Any, builder: Any, address: Any) -> Any:
     return builder.inttoptr(address, context.get_value_type(_WORD).as_pointer())
 
@@ -23,6 +31,14 @@ def _build_pointer(context: Any, builder: Any, address: Any) -> Any:
 def _define_load(_typing: Any, address: Any) -> Any:
     def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         return builder.load_atomic(_build_pointer(context, builder, arguments[0]), _ORDERING, 8)
+
+    return _WORD(_WORD), generate_code
+
+
+def _define_load_uint32(_typing: Any, address: Any) -> Any:
+    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        pointer = builder.inttoptr(arguments[0], context.get_value_type(types.uint32).as_pointer())
+        return builder.zext(builder.load(pointer, align=1), context.get_value_type(_WORD))
 
     return _WORD(_WORD), generate_code
 
@@ -53,6 +69,8 @@ def _define_compare_exchange(_typing: Any, address: Any, expected: Any, value: A
 
 
 load_word: Final = cast("Callable[[int], int]", intrinsic(_define_load))
+# It is not atomic, and needs no alignment.
+load_uint32: Final = cast("Callable[[int], int]", intrinsic(_define_load_uint32))
 # A release store: a later load of another word may precede it.
 store_word: Final = cast("Callable[[int, int], None]", intrinsic(_define_store))
 # These two return the previous value.

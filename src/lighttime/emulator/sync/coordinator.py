@@ -11,6 +11,7 @@ from lighttime.emulator.sync.lookahead import build_contact_graph
 from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.scheduler import (
     BUSY_COUNT,
+    GRANT_COUNT,
     OPEN_GENERATION,
     PASS_COUNT,
     UNREPORTED_COUNT,
@@ -25,6 +26,7 @@ from lighttime.emulator.sync.table import (
     HAS_INPUT,
     IS_CLOSING,
     SLOWEST_NODE,
+    WAKE_COUNT,
 )
 from lighttime.plan.constants import MILLISECOND
 from lighttime.transport.event_loop import EventLoop
@@ -102,6 +104,7 @@ class Coordinator:
     def _publish_progress(self) -> None:
         schedule = self._schedule
         self._table.progress_times[:] = self._graph.bounds
+        schedule.header[WAKE_COUNT] = schedule.counters[GRANT_COUNT]
         is_unreported = schedule.generations[schedule.nodes] != schedule.header[GENERATION]
         schedule.header[SLOWEST_NODE] = (
             schedule.nodes[is_unreported.argmax()]

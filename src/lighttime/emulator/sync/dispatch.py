@@ -1,8 +1,8 @@
 """Numba kernels that pass cores directly from node to node (journal/dispatch.md).
 
-A *slot* is one core, with a queue of granted nodes. At most one node owns it. When the owner has
-no event left, it polls the queues, binds the next node to its own core, wakes it and sleeps. That
-needs no interrupt of a halted core and no system call of the coordinator.
+A *slot* is one core, which at most one node owns. When the owner has no event left, it polls the
+*queue* of granted nodes, binds the next one to its own core, wakes it and sleeps. That needs no
+interrupt of a halted core and no system call of the coordinator.
 
 Slots only affect speed: any wake-up or timeout makes a node see its grant. `slots` is the address
 of `SyncTable.slots`. The rows precede it, and a `node` is the distance of its row from there.
@@ -22,87 +22,97 @@ from lighttime.emulator.sync.atomics import (
 )
 from lighttime.emulator.sync.table import (
     ALL_CORES,
+    BOUND_SLOT,
     CORE_MASK_WIDTH,
-    IS_BOUND,
     LAST_SLOT,
+    MAX_SLOT_COUNT,
     OPEN_SLOT_COUNT,
     PID,
-    QUEUE_CAPACITY,
     ROW_WIDTH,
     SLOT_CORE,
-    SLOT_COUNT,
-    SLOT_HEAD,
     SLOT_OWNER,
-    SLOT_QUEUE,
-    SLOT_TAIL,
     SLOT_WIDTH,
+    WAIT_START_TIME,
     WORD_SIZE,
 )
 from lighttime.emulator.sync.wakeup import (
     IN_FUTEX,
     NOTIFIED,
+    QUEUED,
     read_monotonic_time,
     wait_for_wake,
     wake_process,
 )
 from lighttime.protocol.numba_kernels import compile_kernel
 
-_POLL_TIME: Final = 500_000  # wall nanoseconds, after which an idle owner releases its slot
 _SLOT_SIZE: Final = WORD_SIZE * SLOT_WIDTH
 _MASK_SIZE: Final = WORD_SIZE * CORE_MASK_WIDTH
+_QUEUE_OFFSET: Final = _SLOT_SIZE * (MAX_SLOT_COUNT + 1)
+_SLOT_BITS: Final = MAX_SLOT_COUNT.bit_length()
+_SLOT_MASK: Final = (1 << _SLOT_BITS) - 1
 
 _set_affinity: Final = declare_function("sched_setaffinity", 3)
-_get_pid: Final = declare_function("getpid", 0)
 
 
 @compile_kernel
-def _pop_node(slot: int) -> int:
-    """Return the first node in the queue of `slot`, or 0."""
-    while True:
-        head = load_word(slot + WORD_SIZE * SLOT_HEAD)
-        if head >= load_word(slot + WORD_SIZE * SLOT_TAIL):
-            return 0
-        node = load_word(slot + WORD_SIZE * (SLOT_QUEUE + head % QUEUE_CAPACITY))
-        if compare_exchange_word(slot + WORD_SIZE * SLOT_HEAD, head, head + 1) == head:
-            return node
+def mark_queued(slots: int, row: int) -> bool:
+    """Return whether the process of `row` now waits for a slot. If not, it must be woken."""
+    has_slots = load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT) > 0
+    return has_slots and compare_exchange_word(row, IN_FUTEX, QUEUED) == IN_FUTEX
 
 
 @compile_kernel
-def _steal_node(slots: int, number: int) -> int:
-    """Pop a node from the first queue that has one, starting with that of slot `number`."""
-    count = load_word(slots + WORD_SIZE * SLOT_COUNT)
-    for _ in range(count):
-        node = _pop_node(slots + _SLOT_SIZE * number)
-        if node:
-            return node
-        number = number + 1 if number < count else 1
-    return 0
+def write_queue_entry(slots: int, index: int, row: int) -> None:
+    """Entries start at `index` 1. Word 0 of the queue is their count."""
+    entry = (slots - row) << _SLOT_BITS | load_word(row + WORD_SIZE * LAST_SLOT)
+    address = slots + _QUEUE_OFFSET + WORD_SIZE * index
+    if load_word(address) != entry:
+        store_word(address, entry)
+
+
+@compile_kernel
+def write_queue_length(slots: int, length: int) -> None:
+    if load_word(slots + _QUEUE_OFFSET) != length:
+        store_word(slots + _QUEUE_OFFSET, length)
+
+
+@compile_kernel
+def _find_entry(slots: int, number: int) -> tuple[int, int]:
+    """Return the address and value of the entry that slot `number` should take, or zeros.
+
+    That is the first one, unless a node near the front has its data in the caches of this core.
+    """
+    queue = slots + _QUEUE_OFFSET
+    first_address = first_entry = count = 0
+    for index in range(1, load_word(queue) + 1):
+        address = queue + WORD_SIZE * index
+        entry = load_word(address)
+        if entry & _SLOT_MASK == number:
+            return address, entry
+        if entry and not first_entry:
+            first_address, first_entry = address, entry
+        count += entry != 0
+        if count >= load_word(slots + 8 * 3):
+            break
+    return first_address, first_entry
+
+
+@compile_kernel
+def _claim_entry(slots: int, address: int, entry: int) -> bool:
+    """Return False if the node has left the queue. Entries are hints; its wait state decides."""
+    compare_exchange_word(address, entry, 0)
+    return compare_exchange_word(slots - (entry >> _SLOT_BITS), QUEUED, IN_FUTEX) == QUEUED
 
 
 @compile_kernel
 def _pass_slot(slots: int, number: int, node: int, wake_descriptor: int) -> None:
-    """Wake `node`. If it was asleep, it becomes the owner of slot `number`."""
+    """Make `node` the owner of slot `number`, and wake it."""
     row, slot = slots - node, slots + _SLOT_SIZE * number
-    if load_word(row) == IN_FUTEX:
-        store_word(row + WORD_SIZE * LAST_SLOT, number)
-        exchange_word(slot + WORD_SIZE * SLOT_OWNER, node)
+    store_word(row + WORD_SIZE * LAST_SLOT, number)
+    exchange_word(slot + WORD_SIZE * SLOT_OWNER, node)
+    if load_word(row + WORD_SIZE * BOUND_SLOT) != number:
         _set_affinity(load_word(row + WORD_SIZE * PID), _MASK_SIZE, slot + WORD_SIZE * SLOT_CORE)
-        store_word(row + WORD_SIZE * IS_BOUND, 1)
-    wake_process(row, wake_descriptor)
-
-
-@compile_kernel
-def enqueue_node(slots: int, row: int, wake_descriptor: int) -> None:
-    """Have the process of `row` woken, preferably on the core whose caches have its data."""
-    open_count = load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT)
-    if open_count and load_word(row) == IN_FUTEX:
-        number = load_word(row + WORD_SIZE * LAST_SLOT)
-        slot = slots + _SLOT_SIZE * max(1, min(number, open_count))
-        tail = load_word(slot + WORD_SIZE * SLOT_TAIL)
-        if tail - load_word(slot + WORD_SIZE * SLOT_HEAD) < QUEUE_CAPACITY:
-            store_word(slot + WORD_SIZE * (SLOT_QUEUE + tail % QUEUE_CAPACITY), slots - row)
-            store_word(slot + WORD_SIZE * SLOT_TAIL, tail + 1)
-            return
+        store_word(row + WORD_SIZE * BOUND_SLOT, number)
     wake_process(row, wake_descriptor)
 
 
@@ -110,33 +120,62 @@ def enqueue_node(slots: int, row: int, wake_descriptor: int) -> None:
 def fill_slots(slots: int, wake_descriptor: int) -> None:
     """Give the open slots without an owner to queued nodes. If none is open, wake all of them."""
     open_count = load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT)
+    deadline = 0
     for number in range(1, open_count + 1):
         while not load_word(slots + _SLOT_SIZE * number + WORD_SIZE * SLOT_OWNER):
-            node = _steal_node(slots, number)
-            if not node:
+            address, entry = _find_entry(slots, number)
+            if not entry:
                 return
-            _pass_slot(slots, number, node, wake_descriptor)
+            now = read_monotonic_time(slots - WORD_SIZE * ROW_WIDTH)
+            deadline = deadline or now + 4 * load_word(slots + 8 * 4)  # owners that poll are faster
+            if now >= deadline and _claim_entry(slots, address, entry):
+                _pass_slot(slots, number, entry >> _SLOT_BITS, wake_descriptor)
     while not open_count:
-        node = _steal_node(slots, 1)
-        if not node:
+        address, entry = _find_entry(slots, 1)
+        if not entry:
             return
-        wake_process(slots - node, wake_descriptor)
+        if _claim_entry(slots, address, entry):
+            wake_process(slots - (entry >> _SLOT_BITS), wake_descriptor)
 
 
 @compile_kernel
-def _poll_queues(slots: int, row: int, wake_descriptor: int) -> None:
+def _is_owner(slots: int, row: int) -> bool:
+    number = load_word(row + WORD_SIZE * LAST_SLOT)
+    owner = load_word(slots + _SLOT_SIZE * number + WORD_SIZE * SLOT_OWNER)
+    return number > 0 and owner == slots - row
+
+
+@compile_kernel
+def _poll_queue(slots: int, row: int, wake_descriptor: int) -> None:
     """Return once the process of `row` is notified, or owns no slot."""
     number = load_word(row + WORD_SIZE * LAST_SLOT)
-    owner = slots + _SLOT_SIZE * number + WORD_SIZE * SLOT_OWNER
-    start = read_monotonic_time(row)
-    while number and load_word(row) != NOTIFIED and load_word(owner) == slots - row:
+    now = start = read_monotonic_time(row)
+    poll_time, steal_delay = load_word(slots + 8 * 5), load_word(slots + 8 * 4)
+    # An owner that has frequent grants leaves all nodes to the other idle owners.
+    is_busy = start < load_word(row + WORD_SIZE * WAIT_START_TIME) + load_word(slots + 8 * 7)
+    store_word(row + WORD_SIZE * WAIT_START_TIME, start)
+    empty_time = start if is_busy else 0  # when the queue was last seen empty
+    while load_word(row) != NOTIFIED and _is_owner(slots, row):
         is_open = number <= load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT)
-        node = _steal_node(slots, number) if is_open else 0
-        if node:
-            _pass_slot(slots, number, node, wake_descriptor)
-        elif not is_open or read_monotonic_time(row) > start + _POLL_TIME:
-            exchange_word(owner, 0)
+        address, entry = _find_entry(slots, number)
+        if is_open and entry:
+            delay = 2 if is_busy else 0 if entry & _SLOT_MASK == number else 1
+            if now >= empty_time + delay * steal_delay and _claim_entry(slots, address, entry):
+                _pass_slot(slots, number, entry >> _SLOT_BITS, wake_descriptor)
+                return
+        elif is_open and now <= start + poll_time:
+            empty_time = now
+        else:
+            exchange_word(slots + _SLOT_SIZE * number + WORD_SIZE * SLOT_OWNER, 0)
             wake_process(slots - WORD_SIZE * ROW_WIDTH, wake_descriptor)  # the coordinator
+        now = read_monotonic_time(row)
+
+
+@compile_kernel
+def unbind_process(slots: int, row: int) -> None:
+    """Let the calling process, which has `row`, and its new threads run on all cores."""
+    if exchange_word(row + WORD_SIZE * BOUND_SLOT, 0):
+        _set_affinity(0, _MASK_SIZE, slots + WORD_SIZE * ALL_CORES)
 
 
 @partial(compile_kernel, nogil=True)  # the store's thread runs meanwhile
@@ -144,14 +183,13 @@ def wait_for_dispatch(
     slots: int, row: int, wake_descriptor: int, spin_time: int, timeout: int
 ) -> int:
     """As `wait_for_wake`, but first use a slot that the process owns to run other nodes."""
-    _poll_queues(slots, row, wake_descriptor)
-    if load_word(row) != NOTIFIED:
-        store_word(row + WORD_SIZE * PID, _get_pid())
+    if _is_owner(slots, row):
+        _poll_queue(slots, row, wake_descriptor)
     if load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT):
         spin_time = 0  # only owners poll
     grant_number = wait_for_wake(row, spin_time, timeout)
-    if exchange_word(row + WORD_SIZE * IS_BOUND, 0):  # or else new threads would inherit the core
-        _set_affinity(0, _MASK_SIZE, slots + WORD_SIZE * ALL_CORES)
+    if not _is_owner(slots, row) or not load_word(slots + 8 * 6):
+        unbind_process(slots, row)
     return grant_number
 
 
@@ -159,3 +197,4 @@ def warm_up() -> None:
     """Load the kernels, so that forked processes share them."""
     words = np.zeros(ROW_WIDTH + SLOT_WIDTH, np.int64)
     wait_for_dispatch(words[ROW_WIDTH:].ctypes.data, words.ctypes.data, -1, 0, 0)
+    unbind_process(words[ROW_WIDTH:].ctypes.data, words.ctypes.data)

@@ -32,7 +32,9 @@ _SIZE_OFFSET: Final = 8  # of the descriptor size in the header
 _MAX_COPIED_SIZE: Final = 2048
 
 
-def _copy_descriptor(message: memoryview) -> bytes:
+def _copy_descriptor(message: bytes | memoryview) -> bytes:
+    if isinstance(message, bytes):
+        return message[: int(read_i32_le(message, _SIZE_OFFSET))]
     if len(message) <= _MAX_COPIED_SIZE:
         data = message.tobytes()
     else:
@@ -43,7 +45,7 @@ def _copy_descriptor(message: memoryview) -> bytes:
 
 @mypyc_attr(acyclic=True)
 class MessageHeader:
-    def __init__(self, message: memoryview) -> None:
+    def __init__(self, message: bytes | memoryview) -> None:
         self.descriptor = descriptor = _copy_descriptor(message)
         self.sender: int = read_i32_le(descriptor, 0)
         self.receiver: int = read_i32_le(descriptor, 4)
@@ -97,20 +99,21 @@ class OutboundMessage:
         return any(carries_signal(frame) for frame in self.frames)
 
     def encode_descriptor(self, sender: int, sequence: int) -> bytes:
-        body = BytesWriter()
+        writer = BytesWriter()
+        write_i32_le(writer, sender)
+        write_i32_le(writer, self.receiver)
+        write_i32_le(writer, 0)  # the size
+        write_i32_le(writer, len(self.frames))
+        write_i64_le(writer, sequence)
+        write_i64_le(writer, self.earliest_time)
+        write_i64_le(writer, self.latest_time)
+        write_i64_le(writer, self.active_time)
+        write_i64_le(writer, NEVER)
         for frame in self.frames:
-            write_frame(body, frame)
-        header = BytesWriter()
-        write_i32_le(header, sender)
-        write_i32_le(header, self.receiver)
-        write_i32_le(header, HEADER_SIZE + len(body))
-        write_i32_le(header, len(self.frames))
-        write_i64_le(header, sequence)
-        write_i64_le(header, self.earliest_time)
-        write_i64_le(header, self.latest_time)
-        write_i64_le(header, self.active_time)
-        write_i64_le(header, NEVER)
-        return header.getvalue() + body.getvalue()
+            write_frame(writer, frame)
+        for index in range(4):
+            writer[_SIZE_OFFSET + index] = len(writer) >> 8 * index & 0xFF
+        return writer.getvalue()
 
 
 def replace_connection_time(descriptor: bytes, connection_time: int) -> bytes:

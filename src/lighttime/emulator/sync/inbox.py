@@ -46,21 +46,25 @@ class Inbox:
 
     def receive_message(self, connection: Connection, message: memoryview) -> None:
         header = MessageHeader(message)
-        if header.sequence == UNNUMBERED:
-            self._deliver_frames(header, message, 0, LOST_UNSENT)
-            return
-        if self.log is None:
-            return
-        if len(message) > header.descriptor_size:
+        if header.sequence != UNNUMBERED and len(message) > header.descriptor_size:
             # The sender's next incarnation may have overwritten the pages behind the payload.
             may_be_zero_copy = len(message) >= MIN_ZERO_COPY_SIZE and not self._is_paced
             if may_be_zero_copy and connection.is_peer_closed():
                 message = memoryview(header.descriptor)
                 header.connection_time = EXPLAINED
-        if self.accept_message(header, message):
+        self._take_message(header, message)
+
+    def receive_small_message(self, message: bytes) -> None:
+        """`message` is smaller than MIN_ZERO_COPY_SIZE."""
+        self._take_message(MessageHeader(message), message)
+
+    def _take_message(self, header: MessageHeader, message: bytes | memoryview) -> None:
+        if header.sequence == UNNUMBERED:
+            self._deliver_frames(header, message, 0, LOST_UNSENT)
+        elif self.log is not None and self.accept_message(header, message):
             self.log.append_descriptor(header.descriptor, header.latest_time)
 
-    def accept_message(self, header: MessageHeader, message: memoryview) -> bool:
+    def accept_message(self, header: MessageHeader, message: bytes | memoryview) -> bool:
         """Take the new frames of a numbered message; return False if it has none."""
         frame_count = self._frame_counts.get(header.sender, 0)
         duplicate_count = frame_count - header.sequence
@@ -74,8 +78,11 @@ class Inbox:
         self._frame_counts[header.sender] = header.sequence + header.frame_count
         time = header.earliest_time
         loss_cause = LOST_IN_TRANSIT if header.connection_time <= self.listen_time else LOST_UNSENT
-        has_no_bytes = len(message) == header.descriptor_size and self.node.payloads.mover is None
-        if time > self.node.now + _MAX_DECODED_LEAD and has_no_bytes:
+        if (
+            time > self.node.now + _MAX_DECODED_LEAD
+            and len(message) == header.descriptor_size
+            and self.node.payloads.mover is None
+        ):
             entry = (time, header.sequence, header.descriptor, duplicate_count, loss_cause)
             heappush(self._encoded, entry)
             self._encoded_time = min(self._encoded_time, time)
@@ -84,7 +91,7 @@ class Inbox:
         return True
 
     def _deliver_frames(
-        self, header: MessageHeader, message: memoryview, duplicate_count: int, loss_cause: int
+        self, header: MessageHeader, message: bytes | memoryview, duplicate_count: int, loss_cause: int
     ) -> None:
         offset = header.descriptor_size
         has_payloads = len(message) > offset
@@ -98,7 +105,7 @@ class Inbox:
                 frame.pieces.loss_cause = loss_cause
                 size = measure_ranges(frame.pieces.ranges)
                 if has_payloads or not size:
-                    payload = message[offset : offset + size]
+                    payload = memoryview(message)[offset : offset + size]
                     offset += size
             if duplicate_count > 0:
                 duplicate_count -= 1

@@ -1,11 +1,17 @@
 """A process's end of the `SyncTable`."""
 
-from lighttime.emulator.sync.dispatch import wait_for_dispatch
+import os
+from collections.abc import Callable
+
+from lighttime.emulator.sync.atomics import get_entry_point
+from lighttime.emulator.sync.dispatch import unbind_process, wait_for_dispatch
 from lighttime.emulator.sync.table import (
+    BOUND_SLOT,
     GENERATION,
     GRANT_SAFE_TIME,
     JOINING,
     MAX_POST_COUNT,
+    PID,
     REPORT_BOUND,
     REPORT_EMPTY,
     REPORT_GENERATION,
@@ -83,6 +89,8 @@ class NodeClock(Sleeper):
         self._report_state_address: int = table.report_states[node:].ctypes.data
         self._coordinator_address = self.get_row_address(table.coordinator)
         self._slots_address: int = table.slots.ctypes.data
+        self._wait_for_dispatch: Callable[..., int] = get_entry_point(wait_for_dispatch)
+        self._submit_report: Callable[..., int] = get_entry_point(submit_report)
         self._taken_grant_number = -1
         self._is_report_due = True
         self._reported_bound = -1
@@ -97,9 +105,18 @@ class NodeClock(Sleeper):
         self.wait_for_wake(0, 0)
         self._taken_grant_number = self.grant_number
 
+    def register_process(self) -> None:
+        """Let other nodes bind the calling process, which must be unbound, to their cores."""
+        self.row[PID] = os.getpid()
+        self.row[BOUND_SLOT] = 0
+
+    def unbind_process(self) -> None:
+        """Call this before starting a thread or process, which would inherit a slot's core."""
+        unbind_process(self._slots_address, self._address)
+
     def wait_for_dispatch(self, spin_time: int, timeout: int) -> None:
         """As `wait_for_wake`, but pass this node's core to the next granted node."""
-        self.grant_number = wait_for_dispatch(
+        self.grant_number = self._wait_for_dispatch(
             self._slots_address, self._address, self.wake_descriptor, spin_time, timeout
         )
 
@@ -146,5 +163,7 @@ class NodeClock(Sleeper):
         for index in range(len(posts)):
             row[REPORT_POSTS + index] = posts[index]
         self._is_report_due = False
-        submit_report(self._report_state_address, self._coordinator_address, self.wake_descriptor)
+        self._submit_report(
+            self._report_state_address, self._coordinator_address, self.wake_descriptor
+        )
         return True

@@ -5,14 +5,25 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from lighttime.emulator.sync.atomics import exchange_word, load_word, store_word
-from lighttime.emulator.sync.dispatch import enqueue_node, fill_slots
-from lighttime.emulator.sync.lookahead import ContactGraph, compute_safe_times, create_graph
+from lighttime.emulator.sync.dispatch import (
+    fill_slots,
+    mark_queued,
+    write_queue_entry,
+    write_queue_length,
+)
+from lighttime.emulator.sync.lookahead import (
+    ContactGraph,
+    compute_safe_times,
+    create_graph,
+    raise_safe_times,
+)
 from lighttime.emulator.sync.table import (
     GENERATION,
     GRANT_NUMBER,
     GRANT_SAFE_TIME,
     HAS_INPUT,
     JOINING,
+    MAX_SLOT_COUNT,
     REPORT_AWAITED,
     REPORT_BOUND,
     REPORT_EMPTY,
@@ -22,13 +33,14 @@ from lighttime.emulator.sync.table import (
     REPORT_POSTS,
     REPORT_WAKE_TIME,
     ROW_WIDTH,
+    SLOT_WIDTH,
     WORD_SIZE,
     SyncTable,
 )
-from lighttime.emulator.sync.wakeup import read_monotonic_time, wait_for_wake, wake_process
+from lighttime.emulator.sync.wakeup import QUEUED, read_monotonic_time, wait_for_wake, wake_process
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
-from lighttime.protocol.numba_kernels import compile_kernel
+from lighttime.protocol.numba_kernels import compile_inline_kernel, compile_kernel
 
 # Indexes into `Schedule.counters`.
 UNREPORTED_COUNT: Final = 0  # the nodes that have not reported in the current generation
@@ -37,7 +49,9 @@ REPORT_COUNT: Final = 2
 GRANT_COUNT: Final = 3
 PASS_COUNT: Final = 4
 OPEN_GENERATION: Final = 5  # set by the caller: the generation in which times may be granted
-_ANNOUNCED_GENERATION: Final = 6
+_QUEUE_LENGTH: Final = 6
+_ANNOUNCED_GENERATION: Final = 7
+_NODE_MASK: Final = (1 << 20) - 1
 _ROW_SIZE: Final = WORD_SIZE * ROW_WIDTH
 
 
@@ -50,6 +64,7 @@ class Schedule(NamedTuple):
     promised_times: IntArray
     nodes: IntArray  # those of this host
     counters: IntArray
+    queue: IntArray  # the nodes that wait for a slot, in the low bits of their sorted event times
     # The remaining arrays are indexed by node.
     generations: IntArray
     reported_bounds: IntArray  # for the nodes of other hosts, the result of the last round
@@ -70,6 +85,7 @@ def create_schedule(table: SyncTable, nodes: list[int]) -> Schedule:
         promised_times=table.promised_times,
         nodes=np.array(nodes, np.int64),
         counters=np.zeros(_ANNOUNCED_GENERATION + 1, np.int64),
+        queue=create_array(0),
         generations=create_array(0),
         reported_bounds=create_array(0),
         wake_times=create_array(NEVER),
@@ -122,6 +138,37 @@ def _await_generation(schedule: Schedule, wake_descriptor: int) -> None:
             wake_process(np.int64(schedule.rows.ctypes.data) + _ROW_SIZE * node, wake_descriptor)
 
 
+@compile_inline_kernel
+def _write_grant(schedule: Schedule, node: int, row: int, safe_time: int) -> None:
+    posted_time = schedule.posted_times[node]
+    schedule.granted_times[node] = min(schedule.granted_times[node], posted_time)
+    if posted_time < NEVER:
+        schedule.posted_times[node] = NEVER
+        store_word(row + WORD_SIZE * HAS_INPUT, 1)
+    store_word(row + WORD_SIZE * GRANT_SAFE_TIME, safe_time)
+    exchange_word(row + WORD_SIZE * GRANT_NUMBER, load_word(row + WORD_SIZE * GRANT_NUMBER) + 1)
+
+
+@compile_kernel
+def _extend_queued_grants(schedule: Schedule, safe_times: IntArray, wake_descriptor: int) -> None:
+    """Remove the nodes that have been woken from the queue, and give the others later times."""
+    queue, rows_address = schedule.queue, int(np.int64(schedule.rows.ctypes.data))
+    length = 0
+    extends = load_word(rows_address + schedule.rows.nbytes + 8 * 9)
+    for index in range(schedule.counters[_QUEUE_LENGTH]):
+        node = queue[index] & _NODE_MASK
+        row = rows_address + _ROW_SIZE * node
+        if load_word(row) != QUEUED:
+            continue
+        queue[length] = queue[index]
+        length += 1
+        if extends and safe_times[node] > load_word(row + WORD_SIZE * GRANT_SAFE_TIME):
+            _write_grant(schedule, node, row, safe_times[node])
+            if load_word(row) != QUEUED:  # it may have read the previous number
+                wake_process(row, wake_descriptor)
+    schedule.counters[_QUEUE_LENGTH] = length
+
+
 @compile_kernel
 def _grant_safe_times(schedule: Schedule, graph: ContactGraph, wake_descriptor: int) -> None:
     rows, event_times, promised_times = schedule.rows, schedule.event_times, schedule.promised_times
@@ -129,9 +176,15 @@ def _grant_safe_times(schedule: Schedule, graph: ContactGraph, wake_descriptor: 
     for node in range(len(event_times)):
         frame_time = min(posted_times[node], granted_times[node])
         event_times[node] = min(schedule.reported_bounds[node], frame_time)
-    compute_safe_times(graph, event_times)
+    if not (load_word(np.int64(rows.ctypes.data) + rows.nbytes + 80) and raise_safe_times(graph, event_times)):
+        compute_safe_times(graph, event_times)
     for node in range(len(event_times)):
         promised_times[node] = max(promised_times[node], graph.bounds[node])
+    _extend_queued_grants(schedule, graph.safe_times, wake_descriptor)
+    rows_address = int(np.int64(rows.ctypes.data))
+    slots = rows_address + rows.nbytes
+    queue = schedule.queue
+    length = sorted_length = schedule.counters[_QUEUE_LENGTH]
     busy_count = 0
     for node in schedule.nodes:
         safe_time = graph.safe_times[node]
@@ -140,16 +193,23 @@ def _grant_safe_times(schedule: Schedule, graph: ContactGraph, wake_descriptor: 
         elif min(schedule.wake_times[node], posted_times[node]) < safe_time:
             busy_count += 1
             schedule.counters[GRANT_COUNT] += 1
-            granted_times[node] = posted_times[node]
-            row = np.int64(rows.ctypes.data) + _ROW_SIZE * node
-            if posted_times[node] < NEVER:
-                posted_times[node] = NEVER
-                rows[node, HAS_INPUT] = 1
-            store_word(row + WORD_SIZE * GRANT_SAFE_TIME, safe_time)
-            store_word(row + WORD_SIZE * GRANT_NUMBER, rows[node, GRANT_NUMBER] + 1)
-            enqueue_node(int(np.int64(rows.ctypes.data)) + rows.nbytes, row, wake_descriptor)
+            row = rows_address + _ROW_SIZE * node
+            _write_grant(schedule, node, row, safe_time)
+            if length < len(queue) and mark_queued(slots, row):
+                key = event_times[node] if load_word(slots + 8 * 8) else schedule.counters[PASS_COUNT] << 20
+                queue[length] = key & ~_NODE_MASK | node
+                length += 1
+            else:
+                wake_process(row, wake_descriptor)
         elif event_times[node] < safe_time and schedule.wake_times[node] <= safe_time:
             busy_count += 1
+    if length > sorted_length:
+        queue[:length].sort()  # all other nodes wait for the earliest events
+    for index in range(length):
+        row = rows_address + _ROW_SIZE * (queue[index] & _NODE_MASK)
+        write_queue_entry(slots, index + 1, row)
+    write_queue_length(slots, length)
+    schedule.counters[_QUEUE_LENGTH] = length
     schedule.counters[BUSY_COUNT] = busy_count
     schedule.counters[PASS_COUNT] += 1
 
@@ -181,9 +241,10 @@ def run_scheduler(
 
 def warm_up() -> None:
     """Load the kernels, so that a forked coordinator starts at once."""
-    words = np.zeros(2 * ROW_WIDTH, np.int64)[:ROW_WIDTH]
+    size = ROW_WIDTH + SLOT_WIDTH * (MAX_SLOT_COUNT + 1) + 1
+    words = np.zeros(size, np.int64)[:ROW_WIDTH]
     empty = words[:0]
     graph = create_graph(np.zeros((0, 0), np.int64), 0)
-    schedule = Schedule(words, words.reshape(1, -1), empty, empty, empty, words, *[empty] * 6)
+    schedule = Schedule(words, words.reshape(1, -1), empty, empty, empty, words, *[empty] * 7)
     compute_safe_times(graph, empty)
     run_scheduler(schedule, graph, -1, 0, 0)

@@ -6,6 +6,7 @@ from typing import Final
 from lighttime.emulator.channel import MAX_FRAME_SIZE
 from lighttime.emulator.context import NodeContext
 from lighttime.emulator.node import EmulatedNode
+from lighttime.emulator.sync.batch_receiver import BatchReceiver
 from lighttime.emulator.sync.frame_log import FrameLog
 from lighttime.emulator.sync.frame_message import EXPLAINED, UNNUMBERED, OutboundMessage
 from lighttime.emulator.sync.inbox import Inbox
@@ -15,7 +16,6 @@ from lighttime.emulator.sync.slot_control import choose_spin_time
 from lighttime.emulator.sync.table import CAN_SPIN, HAS_INPUT, MAX_POST_COUNT
 from lighttime.plan.constants import NEVER
 from lighttime.transport.event_loop import EventLoop
-from lighttime.transport.local_sockets import LocalReceiver
 
 # Frames are sent after this many events or payload bytes, to keep the neighbors busy.
 MAX_STEP_EVENTS: Final = 32
@@ -36,7 +36,7 @@ class Synchronizer:
         self.clock = NodeClock(context.table, context.node, self.loop)
         self.inbox = Inbox(node, log, context.run_config.speed is not None)
         self.outbox = Outbox(self.clock, self.loop, context.routes)
-        self._receiver: LocalReceiver | None = None
+        self._receiver: BatchReceiver | None = None
         self._messages: dict[int, OutboundMessage] = {}  # by receiver
         self._full_messages: list[OutboundMessage] = []  # each precedes one of `_messages`
         self._frame_counts: dict[int, int] = {}  # by receiver
@@ -59,10 +59,7 @@ class Synchronizer:
             message.connection_time = EXPLAINED
 
     def join_host(self) -> None:
-        directory = self.clock.table.directory
-        self._receiver = LocalReceiver(
-            self.loop, directory, self.node.index, self.inbox.receive_message
-        )
+        self._receiver = BatchReceiver(self.loop, self.clock.table.directory, self.inbox)
         self.inbox.listen_time = monotonic_ns()
         self.clock.join_host()
 
@@ -144,6 +141,7 @@ class Synchronizer:
     def wait_for_grant(self, now: int, timeout: int) -> int:
         """Sleep without watching the sockets. Take and return `time.monotonic_ns()`."""
         if self.is_blocked():
+            self.clock.unbind_process()
             self.wait_for_input(timeout)
         else:
             self.clock.wait_for_dispatch(self._spin_time, timeout)

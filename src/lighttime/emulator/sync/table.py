@@ -22,7 +22,7 @@ WORD_SIZE: Final = 8
 # The first cache line of a row, which other processes write.
 WAIT_STATE: Final = 0  # one of the states in `wakeup`
 HAS_INPUT: Final = 1  # 1 if the node must read its sockets
-GRANT_NUMBER: Final = 2  # there is at most one grant that no report has acknowledged
+GRANT_NUMBER: Final = 2  # a report that has the latest one acknowledges all grants
 GRANT_SAFE_TIME: Final = 3
 SYNC_REQUEST: Final = 4  # 1 if a neighbor waits until this node has synced its store
 LAST_SLOT: Final = 5  # the number of the slot that the node owns or last owned, or 0
@@ -35,7 +35,8 @@ REPORT_POST_COUNT: Final = 12
 REPORT_POSTS: Final = 13  # (receiver, active time) of completely written messages
 MAX_POST_COUNT: Final = 113
 PID: Final = 240
-IS_BOUND: Final = 241  # 1 if a waker has restricted the process to one core
+BOUND_SLOT: Final = 241  # the slot to whose core a waker has restricted the process, or 0
+WAIT_START_TIME: Final = 242  # the wall time at which the node last began to poll in a slot
 SOCKET_ADDRESS: Final = 248  # the `sockaddr_un` of the process's wake-up socket
 SOCKET_ADDRESS_SIZE: Final = 110
 ROW_WIDTH: Final = 264  # an odd number of cache lines, which spreads the rows over the cache sets
@@ -53,19 +54,16 @@ HALTED_GENERATION: Final = 1  # in this generation, nodes run no event and flush
 IS_CLOSING: Final = 2  # 1 once all nodes have halted
 CAN_SPIN: Final = 3  # 1 if the machine has idle cores, on which processes may poll
 SLOWEST_NODE: Final = 8
+WAKE_COUNT: Final = 9  # the grants that were not extensions of an earlier one; for benchmarks
 _HEADER_WIDTH: Final = 16
 _ARRAY_COUNT: Final = 12
 
 # Columns of `SyncTable.slots`; see `dispatch`. Slot numbers start at 1.
 MAX_SLOT_COUNT: Final = 256
 CORE_MASK_WIDTH: Final = 16
-QUEUE_CAPACITY: Final = 128
 SLOT_OWNER: Final = 0
-SLOT_HEAD: Final = 8
-SLOT_TAIL: Final = 9
 SLOT_CORE: Final = 16  # a `cpu_set_t`
-SLOT_QUEUE: Final = 40
-SLOT_WIDTH: Final = SLOT_QUEUE + QUEUE_CAPACITY
+SLOT_WIDTH: Final = SLOT_CORE + CORE_MASK_WIDTH
 # Columns of its row 0.
 SLOT_COUNT: Final = 1
 OPEN_SLOT_COUNT: Final = 2  # only the slots up to this number may be owned
@@ -82,13 +80,14 @@ class SyncTable:
         rows_start = _HEADER_WIDTH + _ARRAY_COUNT * stride
         descriptor = os.open(directory / "times", os.O_RDWR | os.O_CREAT, 0o600)
         slots_start = rows_start + ROW_WIDTH * (node_count + 1)
-        word_count = slots_start + SLOT_WIDTH * (MAX_SLOT_COUNT + 1)
+        queue_start = slots_start + SLOT_WIDTH * (MAX_SLOT_COUNT + 1)
+        word_count = queue_start + node_count + 1
         os.posix_fallocate(descriptor, 0, WORD_SIZE * word_count)
         words = np.frombuffer(mmap.mmap(descriptor, 0), np.int64)
         os.close(descriptor)
         self.header = words[:_HEADER_WIDTH]
         self.rows = words[rows_start:slots_start].reshape(-1, ROW_WIDTH)
-        self.slots = words[slots_start:].reshape(-1, SLOT_WIDTH)
+        self.slots = words[slots_start:queue_start].reshape(-1, SLOT_WIDTH)
         arrays = words[_HEADER_WIDTH:rows_start].reshape(-1, stride)[:, :node_count]
         self.report_states = arrays[0]
         # Other nodes rely on no incarnation of the node emitting a new frame before this time.

@@ -37,6 +37,7 @@ _AWAKE: Final = 0
 NOTIFIED: Final = 1
 IN_FUTEX: Final = 2
 _IN_POLL: Final = 3
+QUEUED: Final = 4  # as IN_FUTEX, and the node waits for a slot; see `dispatch`
 
 _TIMESPEC_OFFSET: Final = 6 * WORD_SIZE  # two words of a row that only its process uses
 _SYS_FUTEX: Final = {"x86_64": 202, "ppc64le": 221}.get(platform.machine(), 98)
@@ -61,7 +62,7 @@ def read_monotonic_time(row: int) -> int:
 def wake_process(row: int, wake_descriptor: int) -> None:
     """End the current or next wait of the process of `row`."""
     state = exchange_word(row, NOTIFIED)
-    if state == IN_FUTEX:
+    if state in (IN_FUTEX, QUEUED):
         _syscall(_SYS_FUTEX, row, _FUTEX_WAKE, 1, 0)
     elif state == _IN_POLL:
         address = row + WORD_SIZE * SOCKET_ADDRESS
