@@ -245,6 +245,7 @@ def warm_up() -> None:
     words = np.zeros(size, np.int64)[:ROW_WIDTH]
     empty = words[:0]
     graph = create_graph(np.zeros((0, 0), np.int64), 0)
-    schedule = Schedule(words, words.reshape(1, -1), empty, empty, empty, words, *[empty] * 7)
+    counters = words.copy()
+    schedule = Schedule(words, words.reshape(1, -1), empty, empty, empty, counters, *[empty] * 7)
     compute_safe_times(graph, empty)
     run_scheduler(schedule, graph, -1, 0, 0)
