@@ -76,6 +76,7 @@ def warm_up() -> None:
     for kernel in (
         dispatch.wait_for_dispatch,
         wakeup.submit_report,
+        wakeup.wait_for_wake,
         receive_kernel.read_ready_sockets,
     ):
         get_entry_point(kernel)

@@ -68,6 +68,7 @@ class UnpacedLoop:
         self._commit_deadline = 0
         self._status_deadline = 0
         self._wake_deadline = 0  # later, so that a grant usually comes first
+        self._max_step_events = MAX_STEP_EVENTS
         self._is_halted = False
         self._requested_time = 0  # a neighbor waits for the sync of the events before this time
         self._has_finished = False
@@ -146,7 +147,7 @@ class UnpacedLoop:
                 self._status_deadline = self._commit_deadline = 0
                 return node.now
             event_count += 1
-            if event_count >= MAX_STEP_EVENTS or size >= MAX_STEP_BYTES:
+            if event_count >= self._max_step_events or size >= MAX_STEP_BYTES:
                 limit = time + 1
             time = sync.inbox.get_next_time()
         return time
@@ -193,6 +194,7 @@ class UnpacedLoop:
 
     def _run_periodic_tasks(self, now: int) -> None:
         node, commits = self._sync.node, self._commits
+        self._max_step_events = self._sync.clock.header[4] or MAX_STEP_EVENTS
         is_checkpoint_due = self._checkpoints.is_due(node)
         if now >= self._commit_deadline or is_checkpoint_due:
             self._commit_deadline = now + self._commit_period - now % self._commit_period

@@ -1,10 +1,13 @@
 """Sequentially consistent operations on int64 words in shared memory, for Numba kernels."""
 
+import platform
 from collections.abc import Callable
 from functools import cache
 from typing import Any, Final, cast
 
+from llvmlite import ir
 from numba import types
+from numba.core.cgutils import get_or_insert_function
 from numba.extending import intrinsic
 
 _ORDERING: Final = "seq_cst"
@@ -68,6 +71,17 @@ def _define_compare_exchange(_typing: Any, address: Any, expected: Any, value: A
     return _WORD(_WORD, _WORD, _WORD), generate_code
 
 
+def _define_pause(_typing: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, _arguments: Any) -> None:
+        if platform.machine() == "x86_64":
+            signature = ir.FunctionType(ir.VoidType(), [])
+            builder.call(get_or_insert_function(builder.module, signature, "llvm.x86.sse2.pause"), [])
+
+    return types.void(), generate_code
+
+
+# In a polling loop, it leaves the core to its other hardware thread.
+pause_core: Final = cast("Callable[[], None]", intrinsic(_define_pause))
 load_word: Final = cast("Callable[[int], int]", intrinsic(_define_load))
 # It is not atomic, and needs no alignment.
 load_uint32: Final = cast("Callable[[int], int]", intrinsic(_define_load_uint32))

@@ -72,8 +72,9 @@ class Coordinator:
             if time.monotonic_ns() >= status_time:
                 status_time = time.monotonic_ns() + _STATUS_PERIOD
                 self._publish_progress()
-                busy_count = int(self._schedule.counters[BUSY_COUNT])
-                self._slots.update_slots(count_runnable_tasks(), busy_count)
+                counters = self._schedule.counters
+                if not counters[UNREPORTED_COUNT]:  # starting nodes would count as other tasks
+                    self._slots.update_slots(count_runnable_tasks(), int(counters[BUSY_COUNT]))
                 if self._status[STATUS_STOP]:
                     self._stop_nodes()
 

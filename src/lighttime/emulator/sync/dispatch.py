@@ -18,6 +18,7 @@ from lighttime.emulator.sync.atomics import (
     declare_function,
     exchange_word,
     load_word,
+    pause_core,
     store_word,
 )
 from lighttime.emulator.sync.table import (
@@ -165,6 +166,8 @@ def _poll_queue(slots: int, row: int, wake_descriptor: int) -> None:
                 return
         elif is_open and now <= start + poll_time:
             empty_time = now
+            for _ in range(8 * load_word(slots + 8 * 11)):
+                pause_core()
         else:
             exchange_word(slots + _SLOT_SIZE * number + WORD_SIZE * SLOT_OWNER, 0)
             wake_process(slots - WORD_SIZE * ROW_WIDTH, wake_descriptor)  # the coordinator

@@ -45,6 +45,7 @@ class Sleeper:
         self.wake_descriptor: int = self._socket.fileno()
         self._rows_address: int = table.rows.ctypes.data
         self._address = self.get_row_address(index)
+        self._wait_for_wake: Callable[..., int] = get_entry_point(wait_for_wake)
         self.grant_number = 0  # as of the last wait
         self.wait_for_wake(0, 0)  # a killed incarnation may have left any wait state
         loop.add_reader(self.wake_descriptor, self._discard_datagram)
@@ -66,7 +67,7 @@ class Sleeper:
 
     def wait_for_wake(self, spin_time: int, timeout: int) -> None:
         """Wait for a wake-up or a signal only. Both durations are in wall nanoseconds."""
-        self.grant_number = wait_for_wake(self._address, spin_time, timeout)
+        self.grant_number = self._wait_for_wake(self._address, spin_time, timeout)
 
     def poll_loop(self, timeout: int) -> None:
         """Wait for a wake-up or for the event loop, and dispatch its events."""

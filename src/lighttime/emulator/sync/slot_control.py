@@ -69,7 +69,7 @@ class SlotControl:
         table.slots[0, ALL_CORES : ALL_CORES + CORE_MASK_WIDTH] = build_core_mask(cores)
         table.slots[0, OPEN_SLOT_COUNT] = 0
         table.slots[0, 3:8] = [_X.get(k, v) for k, v in dict(window=64, steal=2000, poll=2000000, lazy=1, busy=1000000).items()]
-        table.slots[0, 8:11] = [_X.get(k, v) for k, v in dict(prio=1, refresh=1, inc=1).items()]
+        table.slots[0, 8:12] = [_X.get(k, v) for k, v in dict(prio=1, refresh=1, inc=1, pause=1).items()]
         table.slots[0, SLOT_COUNT] = len(slot_cores)
 
     def update_slots(self, runnable_count: int, busy_count: int) -> None:
@@ -89,4 +89,5 @@ class SlotControl:
         open_count = 0 if self._reopen_delay else open_count
         if open_count != previous_count:
             slots[0, OPEN_SLOT_COUNT] = open_count
+            header[4] = _X.get("k", 2) if open_count else 0
             os.sched_setaffinity(0, self._cores[open_count:])
