@@ -1,27 +1,41 @@
 """Threads stand in for the node processes."""
 
 import os
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from lighttime.emulator.sync import slot_control
-from lighttime.emulator.sync.dispatch import enqueue_node, fill_slots, wait_for_dispatch
+from lighttime.emulator.sync.dispatch import (
+    fill_slots,
+    mark_queued,
+    wait_for_dispatch,
+    write_queue_entry,
+    write_queue_length,
+)
 from lighttime.emulator.sync.slot_control import SlotControl
 from lighttime.emulator.sync.table import (
+    BOUND_SLOT,
     CORE_MASK_WIDTH,
     GENERATION,
+    GRANT_NUMBER,
+    GRANT_SAFE_TIME,
+    HAS_INPUT,
     LAST_SLOT,
     OPEN_SLOT_COUNT,
+    PID,
     SLOT_CORE,
     SLOT_COUNT,
     SLOT_OWNER,
     WAIT_STATE,
     SyncTable,
 )
-from lighttime.emulator.sync.wakeup import IN_FUTEX
+from lighttime.emulator.sync.wakeup import IN_FUTEX, QUEUED
 from lighttime.plan.constants import SECOND, UNLIMITED
+from tests.support.local_nodes import start_local_nodes
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 TIMEOUT_SECONDS = 60
 
@@ -42,10 +56,12 @@ def single_slot(tmp_path):
         while (table.rows[:2, WAIT_STATE] != IN_FUTEX).any():
             time.sleep(0.001)
         for node in (0, 1):
-            enqueue_node(table.slots.ctypes.data, table.rows[node].ctypes.data, -1)
+            assert mark_queued(table.slots.ctypes.data, table.rows[node].ctypes.data)
+            write_queue_entry(table.slots.ctypes.data, node + 1, table.rows[node].ctypes.data)
+        write_queue_length(table.slots.ctypes.data, 2)
         fill_slots(table.slots.ctypes.data, -1)
         waits[0].result(TIMEOUT_SECONDS)
-        assert table.rows[1, WAIT_STATE] == IN_FUTEX
+        assert table.rows[1, WAIT_STATE] == QUEUED
         yield table, waits[1]
 
 
@@ -64,6 +80,80 @@ def test_queued_node_is_woken_when_all_slots_close(single_slot):
     fill_slots(table.slots.ctypes.data, -1)
     wait.result(TIMEOUT_SECONDS)
     assert table.rows[1, LAST_SLOT] == 0
+
+
+def test_process_stays_bound_to_the_core_of_its_slot_until_it_wakes_without_one(tmp_path):
+    table = SyncTable(tmp_path, 1)
+    cores = sorted(os.sched_getaffinity(0))
+    table.slots[0, [SLOT_COUNT, OPEN_SLOT_COUNT]] = 1
+    masks = list(map(slot_control.build_core_mask, (cores, cores[:1])))
+    table.slots[:2, SLOT_CORE : SLOT_CORE + CORE_MASK_WIDTH] = masks
+
+    def list_affinities():
+        table.rows[0, PID] = threading.get_native_id()
+        wait_as_node(table, 0)
+        bound_cores = os.sched_getaffinity(0)
+        wait_as_node(table, 0, 0)
+        return sorted(bound_cores), sorted(os.sched_getaffinity(0))
+
+    with ThreadPoolExecutor(1) as pool:
+        affinities = pool.submit(list_affinities)
+        while not mark_queued(table.slots.ctypes.data, table.rows[0].ctypes.data):
+            time.sleep(0.001)
+        write_queue_entry(table.slots.ctypes.data, 1, table.rows[0].ctypes.data)
+        write_queue_length(table.slots.ctypes.data, 1)
+        fill_slots(table.slots.ctypes.data, -1)
+        assert affinities.result(TIMEOUT_SECONDS) == (cores[:1], cores)
+
+
+@pytest.fixture
+def queued_line():
+    """Yield a line of nodes a, b and c, whose only slot is busy. All seem to be asleep."""
+    contacts = both_ways("a", "b", 0, 1000, 1e6, 1) + both_ways("b", "c", 0, 1000, 1e6, 1)
+    with start_local_nodes(make_run_config(contacts, [make_flow("a", "c")])) as host:
+        for node in [*host.nodes] * 2:
+            report_wake_time(host, node, 0, 900)
+        host.table.slots[0, [SLOT_COUNT, OPEN_SLOT_COUNT]] = host.table.slots[1, SLOT_OWNER] = 1
+        yield host
+
+
+def report_wake_time(host, node, bound_s, wake_time_s, posts=()):
+    sync = host.syncs[node]
+    sync.clock.wait_for_wake(0, 0)
+    sync.read_input()
+    sync.outbox.posts += posts
+    sync.report_times(bound_s * SECOND, wake_time_s * SECOND)
+    host.table.rows[node, WAIT_STATE] = IN_FUTEX
+    host.run_scheduler()
+
+
+def test_slot_goes_to_the_node_with_the_earliest_event(queued_line):
+    table = queued_line.table
+    for node, time_s in [(1, 500), (0, 11), (2, 10)]:
+        report_wake_time(queued_line, node, time_s, time_s)
+    assert table.rows[:3, WAIT_STATE].tolist() == [QUEUED, IN_FUTEX, QUEUED]
+    table.rows[2, BOUND_SLOT] = 1  # so that this process is not bound
+    table.slots[1, SLOT_OWNER] = 0
+    queued_line.run_scheduler()
+    assert table.rows[:3, LAST_SLOT].tolist() == [0, 0, 1]
+
+
+def test_queued_node_gets_later_safe_times_and_its_new_frames_count_until_it_reports(queued_line):
+    table, clock = queued_line.table, queued_line.syncs[1].clock
+    for node, time_s, wake_time_s in [(0, 10, 900), (2, 500, 900), (1, 11, 11)]:
+        report_wake_time(queued_line, node, time_s, wake_time_s)
+    first_number = table.rows[1, GRANT_NUMBER]
+    assert table.rows[1, [GRANT_SAFE_TIME, HAS_INPUT]].tolist() == [12 * SECOND, 0]
+    report_wake_time(queued_line, 0, 500, 900, [1, 12 * SECOND])
+    assert table.rows[1, [GRANT_SAFE_TIME, HAS_INPUT]].tolist() == [15 * SECOND, 1]
+
+    clock.grant_number = int(first_number)  # the node read it just before the extension
+    clock.take_grant()
+    assert clock.write_report(400 * SECOND, 900 * SECOND, [])
+    queued_line.run_scheduler()
+    assert table.promised_times[1] == 12 * SECOND
+    report_wake_time(queued_line, 1, 400, 900)
+    assert table.promised_times[1] == 400 * SECOND
 
 
 @pytest.fixture

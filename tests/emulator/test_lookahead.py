@@ -6,7 +6,12 @@ import pytest
 
 from lighttime.emulator.context import CoordinatorContext
 from lighttime.emulator.sync.host_exchange import HostExchange
-from lighttime.emulator.sync.lookahead import MAX_RUN_AHEAD, build_contact_graph, compute_safe_times
+from lighttime.emulator.sync.lookahead import (
+    MAX_RUN_AHEAD,
+    build_contact_graph,
+    compute_safe_times,
+    raise_safe_times,
+)
 from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.rounds import Round, Rounds
 from lighttime.emulator.sync.scheduler import create_schedule
@@ -28,15 +33,19 @@ def find_earliest_frames(run_config, event_times):
     return frame_times
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_safe_times_are_the_earliest_arrivals_up_to_a_common_limit(seed):
-    random = Random(seed)
+def make_random_run_config(random):
     contacts = []
     for source, destination in sorted({tuple(random.sample("abcdefghijkl", 2)) for _ in range(30)}):
         bounds = sorted(random.sample(range(5000), 40))
         for start, end in zip(bounds[::2], bounds[1::2], strict=True):
             contacts.append((source, destination, start, end, 1e6, random.choice([0, 3, 200])))
-    run_config = make_run_config(sorted(contacts))
+    return make_run_config(sorted(contacts))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_safe_times_are_the_earliest_arrivals_up_to_a_common_limit(seed):
+    random = Random(seed)
+    run_config = make_random_run_config(random)
     graph = build_contact_graph(run_config, np.ones(len(run_config.plan.nodes), bool))
     for base in [*range(0, 4000, 37), 2000, 10, 3900]:  # a restart moves the times back
         offsets = [random.choice([0, 1, 5, 100, 900]) for _ in run_config.plan.nodes]
@@ -50,6 +59,31 @@ def test_safe_times_are_the_earliest_arrivals_up_to_a_common_limit(seed):
         assert limit >= min(expected.max(), earliest + 300 * SECOND)
     compute_safe_times(graph, np.full(len(event_times), run_config.plan.end + 1))
     assert set(graph.safe_times) == {NEVER}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_raised_safe_times_equal_those_of_a_full_search(seed):
+    random = Random(seed)
+    run_config = make_random_run_config(random)
+    node_count = len(run_config.plan.nodes)
+    graph, expected = (build_contact_graph(run_config, np.ones(node_count, bool)) for _ in "ab")
+    event_times = np.zeros(node_count, np.int64)
+    raised_count = 0
+    while event_times.min() <= run_config.plan.end:
+        event_times[event_times.argmin()] += random.choice([1, 2, 5, 100]) * SECOND
+        node = random.randrange(node_count)
+        if random.random() < 0.3:  # a frame
+            event_times[node] = min(event_times[node], graph.safe_times[node] + SECOND)
+        elif random.random() < 0.01:  # a restart
+            event_times[node] = max(0, event_times.min() - 10 * SECOND)
+        if raise_safe_times(graph, event_times):
+            raised_count += 1
+        else:
+            compute_safe_times(graph, event_times)
+        compute_safe_times(expected, event_times)
+        assert graph.safe_times.tolist() == expected.safe_times.tolist()
+        assert graph.bounds.tolist() == expected.bounds.tolist()
+    assert raised_count > 1000
 
 
 def test_round_counts_a_frame_in_flight_between_two_other_hosts(tmp_path):

@@ -1,7 +1,6 @@
 """A non-blocking message connection on an event loop."""
 
 import contextlib
-import os
 import socket
 from collections import deque
 from itertools import islice
@@ -63,7 +62,6 @@ class Connection:
         self.unsent_size = 0
         self._loop = loop
         self._stream = stream
-        self._descriptor = stream.fileno()
         self._read_buffer = loop.buffers.read_buffer
         self._queue: deque[MessagePart] = deque()
         self._range_sender: RangeSender | None = None
@@ -168,7 +166,7 @@ class Connection:
     def _write_frame(self, frame: bytes) -> None:
         if not self.unsent_size:
             try:
-                sent_size = os.write(self._descriptor, frame)
+                sent_size = self._stream.send(frame)
             except OSError:
                 sent_size = 0  # `_write_queue` retries, and handles a persistent error
             if sent_size == len(frame):

@@ -50,6 +50,7 @@ class LocalReceiver:
 class _InboundConnection(Connection):
     def __init__(self, receiver: LocalReceiver, stream: socket.socket) -> None:
         self._receiver = receiver
+        self._descriptor = stream.fileno()
         super().__init__(receiver._loop, stream)
 
     def on_message(self, data: memoryview) -> None:

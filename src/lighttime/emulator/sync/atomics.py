@@ -75,7 +75,9 @@ def _define_pause(_typing: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, _arguments: Any) -> None:
         if platform.machine() == "x86_64":
             signature = ir.FunctionType(ir.VoidType(), [])
-            builder.call(get_or_insert_function(builder.module, signature, "llvm.x86.sse2.pause"), [])
+            builder.call(
+                get_or_insert_function(builder.module, signature, "llvm.x86.sse2.pause"), []
+            )
 
     return types.void(), generate_code
 

@@ -46,6 +46,12 @@ from lighttime.emulator.sync.wakeup import (
 )
 from lighttime.protocol.numba_kernels import compile_kernel
 
+# In wall nanoseconds:
+_POLL_TIME: Final = 2_000_000  # after this, an idle owner releases its slot
+_BUSY_PERIOD: Final = 1_000_000  # a node that waits again within this time is likely a hub
+_STEAL_DELAY: Final = 2_000  # for this long, a queued node is left to the slot that it last owned
+_AFFINITY_WINDOW: Final = 64  # the number of entries among which a slot looks for such a node
+_PAUSE_COUNT: Final = 8
 _SLOT_SIZE: Final = WORD_SIZE * SLOT_WIDTH
 _MASK_SIZE: Final = WORD_SIZE * CORE_MASK_WIDTH
 _QUEUE_OFFSET: Final = _SLOT_SIZE * (MAX_SLOT_COUNT + 1)
@@ -93,7 +99,7 @@ def _find_entry(slots: int, number: int) -> tuple[int, int]:
         if entry and not first_entry:
             first_address, first_entry = address, entry
         count += entry != 0
-        if count >= load_word(slots + 8 * 3):
+        if count >= _AFFINITY_WINDOW:
             break
     return first_address, first_entry
 
@@ -128,7 +134,7 @@ def fill_slots(slots: int, wake_descriptor: int) -> None:
             if not entry:
                 return
             now = read_monotonic_time(slots - WORD_SIZE * ROW_WIDTH)
-            deadline = deadline or now + 4 * load_word(slots + 8 * 4)  # owners that poll are faster
+            deadline = deadline or now + 4 * _STEAL_DELAY  # owners that poll are faster
             if now >= deadline and _claim_entry(slots, address, entry):
                 _pass_slot(slots, number, entry >> _SLOT_BITS, wake_descriptor)
     while not open_count:
@@ -151,9 +157,8 @@ def _poll_queue(slots: int, row: int, wake_descriptor: int) -> None:
     """Return once the process of `row` is notified, or owns no slot."""
     number = load_word(row + WORD_SIZE * LAST_SLOT)
     now = start = read_monotonic_time(row)
-    poll_time, steal_delay = load_word(slots + 8 * 5), load_word(slots + 8 * 4)
-    # An owner that has frequent grants leaves all nodes to the other idle owners.
-    is_busy = start < load_word(row + WORD_SIZE * WAIT_START_TIME) + load_word(slots + 8 * 7)
+    # A hub keeps its core unless no other owner is idle.
+    is_busy = start < load_word(row + WORD_SIZE * WAIT_START_TIME) + _BUSY_PERIOD
     store_word(row + WORD_SIZE * WAIT_START_TIME, start)
     empty_time = start if is_busy else 0  # when the queue was last seen empty
     while load_word(row) != NOTIFIED and _is_owner(slots, row):
@@ -161,12 +166,12 @@ def _poll_queue(slots: int, row: int, wake_descriptor: int) -> None:
         address, entry = _find_entry(slots, number)
         if is_open and entry:
             delay = 2 if is_busy else 0 if entry & _SLOT_MASK == number else 1
-            if now >= empty_time + delay * steal_delay and _claim_entry(slots, address, entry):
+            if now >= empty_time + delay * _STEAL_DELAY and _claim_entry(slots, address, entry):
                 _pass_slot(slots, number, entry >> _SLOT_BITS, wake_descriptor)
                 return
-        elif is_open and now <= start + poll_time:
+        elif is_open and now <= start + _POLL_TIME:
             empty_time = now
-            for _ in range(8 * load_word(slots + 8 * 11)):
+            for _ in range(_PAUSE_COUNT):
                 pause_core()
         else:
             exchange_word(slots + _SLOT_SIZE * number + WORD_SIZE * SLOT_OWNER, 0)
@@ -191,7 +196,7 @@ def wait_for_dispatch(
     if load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT):
         spin_time = 0  # only owners poll
     grant_number = wait_for_wake(row, spin_time, timeout)
-    if not _is_owner(slots, row) or not load_word(slots + 8 * 6):
+    if not _is_owner(slots, row):  # an owner stays bound, since its next slot is often the same
         unbind_process(slots, row)
     return grant_number
 

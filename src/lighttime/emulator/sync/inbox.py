@@ -91,7 +91,11 @@ class Inbox:
         return True
 
     def _deliver_frames(
-        self, header: MessageHeader, message: bytes | memoryview, duplicate_count: int, loss_cause: int
+        self,
+        header: MessageHeader,
+        message: bytes | memoryview,
+        duplicate_count: int,
+        loss_cause: int,
     ) -> None:
         offset = header.descriptor_size
         has_payloads = len(message) > offset

@@ -154,7 +154,6 @@ def _extend_queued_grants(schedule: Schedule, safe_times: IntArray, wake_descrip
     """Remove the nodes that have been woken from the queue, and give the others later times."""
     queue, rows_address = schedule.queue, int(np.int64(schedule.rows.ctypes.data))
     length = 0
-    extends = load_word(rows_address + schedule.rows.nbytes + 8 * 9)
     for index in range(schedule.counters[_QUEUE_LENGTH]):
         node = queue[index] & _NODE_MASK
         row = rows_address + _ROW_SIZE * node
@@ -162,7 +161,7 @@ def _extend_queued_grants(schedule: Schedule, safe_times: IntArray, wake_descrip
             continue
         queue[length] = queue[index]
         length += 1
-        if extends and safe_times[node] > load_word(row + WORD_SIZE * GRANT_SAFE_TIME):
+        if safe_times[node] > load_word(row + WORD_SIZE * GRANT_SAFE_TIME):
             _write_grant(schedule, node, row, safe_times[node])
             if load_word(row) != QUEUED:  # it may have read the previous number
                 wake_process(row, wake_descriptor)
@@ -176,7 +175,7 @@ def _grant_safe_times(schedule: Schedule, graph: ContactGraph, wake_descriptor: 
     for node in range(len(event_times)):
         frame_time = min(posted_times[node], granted_times[node])
         event_times[node] = min(schedule.reported_bounds[node], frame_time)
-    if not (load_word(np.int64(rows.ctypes.data) + rows.nbytes + 80) and raise_safe_times(graph, event_times)):
+    if not raise_safe_times(graph, event_times):
         compute_safe_times(graph, event_times)
     for node in range(len(event_times)):
         promised_times[node] = max(promised_times[node], graph.bounds[node])
@@ -196,8 +195,7 @@ def _grant_safe_times(schedule: Schedule, graph: ContactGraph, wake_descriptor: 
             row = rows_address + _ROW_SIZE * node
             _write_grant(schedule, node, row, safe_time)
             if length < len(queue) and mark_queued(slots, row):
-                key = event_times[node] if load_word(slots + 8 * 8) else schedule.counters[PASS_COUNT] << 20
-                queue[length] = key & ~_NODE_MASK | node
+                queue[length] = event_times[node] & ~_NODE_MASK | node
                 length += 1
             else:
                 wake_process(row, wake_descriptor)

@@ -25,7 +25,6 @@ from lighttime.plan.cgroup import get_cgroup_limit
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.model import IntArray
 
-_X = eval("dict(%s)" % os.environ.get("LIGHTTIME_X", ""))
 _MIN_CORE_COUNT: Final = 4
 _CORES_PER_SPARE_CORE: Final = 8  # for the coordinator, the stores' threads and the kernel
 _LOAD_SAMPLE_COUNT: Final = 25
@@ -60,7 +59,7 @@ class SlotControl:
         self._other_counts: deque[int] = deque(maxlen=_LOAD_SAMPLE_COUNT)
         self._reopen_delay = 0
         self._generation = 0
-        slot_cores = cores[: -max(1, len(cores) // _X.get("spare", _CORES_PER_SPARE_CORE))][:MAX_SLOT_COUNT]
+        slot_cores = cores[: -max(1, len(cores) // _CORES_PER_SPARE_CORE)][:MAX_SLOT_COUNT]
         if not self._may_spin or node_count <= len(cores):
             slot_cores = []
         masks = table.slots[:, SLOT_CORE : SLOT_CORE + CORE_MASK_WIDTH]
@@ -68,8 +67,6 @@ class SlotControl:
             masks[number] = build_core_mask([core])
         table.slots[0, ALL_CORES : ALL_CORES + CORE_MASK_WIDTH] = build_core_mask(cores)
         table.slots[0, OPEN_SLOT_COUNT] = 0
-        table.slots[0, 3:8] = [_X.get(k, v) for k, v in dict(window=64, steal=2000, poll=2000000, lazy=1, busy=1000000).items()]
-        table.slots[0, 8:12] = [_X.get(k, v) for k, v in dict(prio=1, refresh=1, inc=1, pause=1).items()]
         table.slots[0, SLOT_COUNT] = len(slot_cores)
 
     def update_slots(self, runnable_count: int, busy_count: int) -> None:
@@ -80,7 +77,7 @@ class SlotControl:
             slots[1:, SLOT_OWNER] = 0
         previous_count = int(slots[0, OPEN_SLOT_COUNT])
         own_count = int(np.count_nonzero(slots[1:, SLOT_OWNER])) if previous_count else busy_count
-        other_count = 0 if _X.get("force") else max(0, runnable_count - own_count - 1)
+        other_count = max(0, runnable_count - own_count - 1)
         header[CAN_SPIN] = self._may_spin and other_count + 1 < (os.cpu_count() or 1) * 3 // 4
         self._other_counts.append(other_count)
         open_count = int(slots[0, SLOT_COUNT]) - median_low(self._other_counts)
@@ -89,5 +86,4 @@ class SlotControl:
         open_count = 0 if self._reopen_delay else open_count
         if open_count != previous_count:
             slots[0, OPEN_SLOT_COUNT] = open_count
-            header[4] = _X.get("k", 2) if open_count else 0
             os.sched_setaffinity(0, self._cores[open_count:])

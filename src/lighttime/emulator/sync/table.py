@@ -53,9 +53,8 @@ GENERATION: Final = 0
 HALTED_GENERATION: Final = 1  # in this generation, nodes run no event and flush their frame logs
 IS_CLOSING: Final = 2  # 1 once all nodes have halted
 CAN_SPIN: Final = 3  # 1 if the machine has idle cores, on which processes may poll
-SHORT_STEP_EVENTS: Final = 4
 SLOWEST_NODE: Final = 8
-WAKE_COUNT: Final = 9  # the grants that were not extensions of an earlier one; for benchmarks
+WAKE_COUNT: Final = 9  # the grants, without extensions for queued nodes; for benchmarks
 _HEADER_WIDTH: Final = 16
 _ARRAY_COUNT: Final = 12
 
