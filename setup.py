@@ -61,6 +61,7 @@ COMPILED_PATTERNS = [
             "payload_verifier",
             "payloads",
             "recomputation",
+            "shards/shard",
             "sync/batch_receiver",
             "sync/frame_codec",
             "sync/frame_log",
@@ -80,7 +81,6 @@ INTERPRETED_PATTERNS = [
     "*kernel*.py",
     "protocol/bp/metadata.py",
     "protocol/bp/report_subject.py",
-    "protocol/custody/version_1_records.py",
     "protocol/routing/primitives.py",
 ]
 

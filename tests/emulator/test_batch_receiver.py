@@ -3,19 +3,13 @@ import tempfile
 from collections import defaultdict
 from pathlib import Path
 from random import Random
-from unittest.mock import Mock
 
 import pytest
 
 from lighttime.emulator.sync.batch_receiver import BatchReceiver
-from lighttime.emulator.sync.inbox import Inbox
 from lighttime.transport.connection import COPY_LIMIT
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER
-
-pytestmark = pytest.mark.skipif(
-    not Inbox.__init__.__class__.__name__ == "function", reason="a compiled class takes no mock"
-)
 
 
 class Peers:
@@ -24,10 +18,9 @@ class Peers:
     def __init__(self, directory, count):
         self.received = defaultdict(list)
         self.batched_count = 0
-        inbox = Mock(node=Mock(index=0))
-        inbox.receive_message = lambda _, data: self.received[data[0]].append(bytes(data))
-        inbox.receive_small_message = self._receive_small_message
-        self.receiver = BatchReceiver(EventLoop(), directory, inbox)
+        self.receiver = BatchReceiver(
+            EventLoop(), directory, 0, self._receive_message, self._receive_small_message
+        )
         self._path = str(directory / "frames-0.sock")
         self.streams = [self.connect_stream() for _ in range(count)]
 
@@ -35,6 +28,9 @@ class Peers:
         stream = socket.socket(socket.AF_UNIX)
         stream.connect(self._path)
         return stream
+
+    def _receive_message(self, _connection, data):
+        self.received[data[0]].append(bytes(data))
 
     def _receive_small_message(self, message):
         assert len(message) < COPY_LIMIT

@@ -1,5 +1,6 @@
 """The bodies of the processes that a supervisor forks."""
 
+import os
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -124,10 +125,12 @@ class HostServices:
     def list_workers(self) -> list[tuple[str, Callable[[], None]]]:
         """Return the name and body of each background process. No result depends on them."""
         nodes = self._layout.get_nodes(self._host)
-        prefetch_part = partial(prefetch_cost_tables, self._run_config, self._table, nodes)
+        part_count = count_prefetchers(self._run_config, len(os.sched_getaffinity(0)))
+        prefetch_part = partial(
+            prefetch_cost_tables, self._run_config, self._table.progress_times, nodes, part_count
+        )
         workers: list[tuple[str, Callable[[], None]]] = [
-            ("prefetcher", partial(prefetch_part, part))
-            for part in range(count_prefetchers(self._run_config))
+            ("prefetcher", partial(prefetch_part, part)) for part in range(part_count)
         ]
         if self._run_config.speed is None or self._run_config.fast_forward:
             workers.append(
@@ -207,8 +210,6 @@ class HostServices:
             )
         host_name = layout.get_host_name(self._host)
         is_disposable = self._is_store_disposable(node)
-        # Nodes of releases up to 0.3.0, which record no epoch, may have run until an upgrade.
-        is_epoch_required = has_served and layout.has_identities
         watermark_path = get_watermark_path(self._state.directory, node)
         if layout.is_forced and not has_served:  # the operator accepts the loss of earlier commits
             for path in (watermark_path, directory / WATERMARK_NAME):
@@ -220,7 +221,7 @@ class HostServices:
             replicator=replicator,
             witness=self._create_witness(node, has_served),
             identity=ReplicaIdentity(layout.run_id, node, host_name, layout.epoch, is_disposable),
-            required_epoch=layout.epoch if is_epoch_required else layout.required_epoch,
+            required_epoch=layout.epoch if has_served else layout.required_epoch,
             checks_client_frames=not layout.is_forced,
             is_clock_running=lambda: status[STATUS_WALL_ORIGIN] != 0,
             report_progress=report_progress,

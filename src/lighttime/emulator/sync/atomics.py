@@ -22,7 +22,7 @@ def declare_function(name: str, argument_count: int) -> Callable[..., int]:
 
 @cache
 def get_entry_point(kernel: Any) -> Callable[..., int]:
-    """Return `kernel`, whose arguments are words, as a function that bypasses Numba's dispatcher."""
+    """Return `kernel`, whose arguments are words, as a function without Numba's dispatcher."""
     signature = (_WORD,) * kernel.py_func.__code__.co_argcount
     return cast("Callable[..., int]", kernel.compile(signature))
 

@@ -10,7 +10,6 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from lighttime.emulator.sync.atomics import get_entry_point
-from lighttime.emulator.sync.inbox import Inbox
 from lighttime.emulator.sync.receive_kernel import (
     BITS_PER_WORD,
     BUFFER_ADDRESS,
@@ -27,7 +26,7 @@ from lighttime.emulator.sync.receive_kernel import (
 from lighttime.transport.connection import Connection
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER_SIZE
-from lighttime.transport.local_sockets import LocalReceiver
+from lighttime.transport.local_sockets import LocalReceiver, MessageHandler
 
 _BUFFER_SIZE: Final = 1 << 16  # at most that of a connection's read buffer
 
@@ -39,9 +38,16 @@ def _get_address(buffer: object) -> int:
 class BatchReceiver(LocalReceiver):
     """Large or partial messages, and all other descriptors, are left to the event loop."""
 
-    def __init__(self, loop: EventLoop, directory: Path, inbox: Inbox) -> None:
-        super().__init__(loop, directory, inbox.node.index, inbox.receive_message)
-        self._inbox = inbox
+    def __init__(
+        self,
+        loop: EventLoop,
+        directory: Path,
+        process: int,
+        handle_message: MessageHandler,
+        handle_small_message: Callable[[bytes], None],
+    ) -> None:
+        super().__init__(loop, directory, process, handle_message)
+        self._handle_small_message = handle_small_message
         self._connections: dict[int, Connection] = {}  # those that the kernel may read
         # The kernel writes into it. No other reference exists, and its slices are copies.
         self._buffer = bytes(_BUFFER_SIZE)
@@ -59,7 +65,7 @@ class BatchReceiver(LocalReceiver):
         while offset < end:
             start = offset + HEADER_SIZE
             offset = start + int(read_u32_le(buffer, offset))
-            self._inbox.receive_small_message(buffer[start:offset])
+            self._handle_small_message(buffer[start:offset])
         if not is_drained or self._loop.has_timers():
             if end < words[TOTAL_SIZE]:
                 connection = self._connections[words[LAST_DESCRIPTOR]]

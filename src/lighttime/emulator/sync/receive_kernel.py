@@ -50,9 +50,9 @@ def read_ready_sockets(words: int) -> bool:
         descriptor = load_uint32(event + _EVENT_SIZE - WORD_SIZE)
         bits = words + WORD_SIZE * (DESCRIPTOR_BITS + descriptor // BITS_PER_WORD)
         size = 0
-        if load_uint32(event) == _EPOLLIN and descriptor < MAX_DESCRIPTOR_COUNT:
-            if load_word(bits) >> descriptor % BITS_PER_WORD & 1:
-                size = _recv(descriptor, buffer + end, capacity - end, 0)
+        is_readable = load_uint32(event) == _EPOLLIN and descriptor < MAX_DESCRIPTOR_COUNT
+        if is_readable and load_word(bits) >> descriptor % BITS_PER_WORD & 1:
+            size = _recv(descriptor, buffer + end, capacity - end, 0)
         if size <= 0:
             is_drained = False
             continue

@@ -59,7 +59,14 @@ class Synchronizer:
             message.connection_time = EXPLAINED
 
     def join_host(self) -> None:
-        self._receiver = BatchReceiver(self.loop, self.clock.table.directory, self.inbox)
+        directory, inbox = self.clock.table.directory, self.inbox
+        self._receiver = BatchReceiver(
+            self.loop,
+            directory,
+            self.node.index,
+            inbox.receive_message,
+            inbox.receive_small_message,
+        )
         self.inbox.listen_time = monotonic_ns()
         self.clock.join_host()
 

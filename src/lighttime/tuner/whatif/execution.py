@@ -1,0 +1,211 @@
+"""Replays each option on the same samples, and ranks the options."""
+
+import os
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from itertools import count, repeat
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+import polars as pl
+
+from lighttime.cluster.manifest import RunError
+from lighttime.plan.constants import SECOND
+from lighttime.plan.errors import InputError
+from lighttime.plan.units import format_count
+from lighttime.replay.log import claim_directory
+from lighttime.replay.paired import (
+    Difference,
+    Measures,
+    compute_pair_level,
+    estimate_difference,
+    rank_candidates,
+)
+from lighttime.replay.runner import Observer, open_runner
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.simulation import TrialResult
+from lighttime.scenario.branch_input import (
+    list_sample_seeds,
+    load_scenario_or_run,
+    parse_branch_time,
+)
+from lighttime.scenario.branches import get_base_scenario
+from lighttime.scenario.change_types import Change
+from lighttime.scenario.changed_files import load_changed_scenario
+from lighttime.scenario.changes import change_settings
+from lighttime.scenario.model import Scenario
+from lighttime.scenario.products import split_flows
+from lighttime.tuner.trials.remote import bind_hosts
+from lighttime.tuner.whatif.options_file import OptionsSource, read_options
+from lighttime.tuner.whatif.output import OUTPUT_NAMES, write_outputs
+from lighttime.tuner.whatif.periods import Periods, list_periods
+from lighttime.tuner.whatif.products import OptionProducts, ProductTable
+from lighttime.tuner.whatif.result import (
+    OptionResult,
+    SampleResult,
+    WhatIfOptions,
+    WhatIfResult,
+    WhatIfSummary,
+)
+from lighttime.tuner.whatif.text import describe_change
+
+MAX_DELIVERY_COUNT: Final = 10**9  # products times samples in memory at once; each takes 9 B
+_DIFFERENCE_FIELDS: Final = ("cost", "missed_count", "mean_latency_s")
+
+
+@dataclass(frozen=True)
+class _Evaluation:
+    """What remains of an option's samples."""
+
+    change: Change
+    samples: list[SampleResult]
+    products: pl.DataFrame
+    volumes: pl.DataFrame
+
+    def get_values(self, name: str) -> np.ndarray:
+        return np.array([getattr(sample, name) for sample in self.samples], np.float64)
+
+
+def _evaluate_options(
+    scenario: Scenario,
+    products: ProductTable,
+    periods: Periods,
+    changes: list[Change],
+    seeds: list[int],
+    trials: list[list[TrialResult]],
+) -> list[_Evaluation]:
+    """NumPy and zlib release the GIL, so threads take the samples, and the options that fit."""
+    base_rules = scenario.branch.change.products if scenario.branch else ()
+
+    def evaluate_option(change: Change, results: list[TrialResult]) -> _Evaluation:
+        name, time = change.description, change.time or 0
+        parts = split_flows(products.plan.flows, (*base_rules, *change.products), time)
+        option = OptionProducts(products, parts, periods, len(seeds))
+        samples = [*sample_pool.map(option.add_sample, count(), seeds, results, repeat(time))]
+        return _Evaluation(
+            change, samples, option.tabulate_products(name), option.tabulate_volumes(name)
+        )
+
+    core_count = len(os.sched_getaffinity(0))
+    option_count = min(core_count, MAX_DELIVERY_COUNT // (len(products.sizes) * len(seeds)))
+    with ThreadPoolExecutor(core_count) as sample_pool, ThreadPoolExecutor(option_count) as pool:
+        return [*pool.map(evaluate_option, changes, trials)]
+
+
+def _rank_options(
+    scenario: Scenario, evaluations: list[_Evaluation], is_random: bool
+) -> list[tuple[OptionResult, _Evaluation]]:
+    measures = [
+        Measures(item.get_values("cost"), item.get_values("mean_latency_s")) for item in evaluations
+    ]
+    ranks, level = rank_candidates(measures, is_random), compute_pair_level(len(measures))
+    first, ranked = evaluations[next(iter(ranks))], []
+    for index, (rank, winner_index, measure) in ranks.items():
+        item = evaluations[index]
+        dropped = item.products.filter("dropped")
+        is_at_risk = ~pl.col("dropped") & (pl.col("on_time_probability") < 1)
+        differences: list[Difference] = [
+            estimate_difference(item.get_values(name) - first.get_values(name), is_random, level)
+            for name in _DIFFERENCE_FIELDS
+        ]
+        option = OptionResult(
+            name=item.change.description,
+            rank=rank,
+            ranks_below=None
+            if winner_index is None
+            else evaluations[winner_index].change.description,
+            decided_by=measure or None,
+            changes=describe_change(scenario, item.change),
+            dropped_count=len(dropped),
+            dropped_bytes=int(dropped["size"].sum()),
+            at_risk_count=item.products.select(is_at_risk.sum()).item(),
+            cost_difference=differences[0],
+            missed_count_difference=differences[1],
+            latency_difference_s=differences[2],
+            samples=item.samples,
+        )
+        ranked.append((option, item))
+    return ranked
+
+
+def _is_random(scenario: Scenario, changes: Sequence[Change]) -> bool:
+    """Return whether the seed can change a replay of any option."""
+    is_lossy = any(item.loss for change in changes for item in change.new_contacts)
+    is_lossy |= any(fault.loss for change in changes for fault in change.faults)
+    loss_models = {change_settings(scenario.settings, [change]).loss_model for change in changes}
+    return is_lossy or SampleModel(scenario).is_random() or loss_models != {"poisson"}
+
+
+def _list_products(scenario: Scenario, seed_count: int) -> ProductTable:
+    """Return the products under the flow names that the options' written files give them."""
+    plan = get_base_scenario(scenario).plan
+    product_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
+    if not product_count:
+        raise InputError(f"{scenario.name}: no flow submits anything, so no option can differ")
+    if product_count * seed_count > MAX_DELIVERY_COUNT:
+        raise InputError(
+            f"--seeds {seed_count}: {format_count(product_count, 'product')} permit at most "
+            f"{MAX_DELIVERY_COUNT // product_count:,} samples"
+        )
+    written = load_changed_scenario(get_base_scenario(scenario), scenario.settings, [])
+    return ProductTable(written.plan)
+
+
+def compare_options(
+    scenario: Scenario | Path | str,
+    options: OptionsSource,
+    output_directory: Path | str,
+    parameters: WhatIfOptions | None = None,
+    observer: Observer | None = None,
+) -> WhatIfResult:
+    """Do what `lighttime whatif` does. `options` is a file, or a mapping for each option."""
+    parameters, observer = parameters or WhatIfOptions(), observer or Observer()
+    if not isinstance(scenario, Scenario):
+        scenario = load_scenario_or_run(scenario)
+    time = parse_branch_time(scenario, parameters.at)
+    periods = list_periods(scenario.plan, parameters.period)
+    changes, warnings = read_options(options, scenario, time)
+    for warning in (warnings := scenario.warnings + warnings):
+        observer.show_message(f"warning: {warning}")
+    products = _list_products(scenario, parameters.seed_count)
+    seeds = list_sample_seeds(scenario, parameters.seed_count)
+    workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor
+    directory = Path(output_directory)
+    with claim_directory(directory, "whatif", OUTPUT_NAMES):
+        with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
+            trials = runner.replay_changes(
+                f"Replaying {format_count(len(changes), 'option')} on "
+                f"{format_count(len(seeds), 'sample')}",
+                [[change] for change in changes],
+                [Sample(seed, is_recorded=True) for seed in seeds],
+                records_deliveries=True,
+            )
+        for change, results in zip(changes, trials, strict=True):
+            if errors := [result.error for result in results if not result.outcome]:
+                reason = errors[0].strip().rpartition("\n")[2]
+                raise RunError(f"a replay of the option {change.description!r} failed: {reason}")
+        is_random = _is_random(scenario, changes)
+        evaluations = _evaluate_options(scenario, products, periods, changes, seeds, trials)
+        ranked = _rank_options(scenario, evaluations, is_random)
+        summary = WhatIfSummary(
+            scenario=scenario.name,
+            at_s=time / SECOND,
+            past_seed=scenario.branch.past_seed if scenario.branch else scenario.seed,
+            is_random=is_random,
+            confidence=1 - compute_pair_level(len(changes)),
+            product_count=len(products.sizes),
+            offered_bytes=int(products.sizes.sum()),
+            options=[option for option, _ in ranked],
+            warnings=warnings,
+        )
+        result = WhatIfResult(
+            summary,
+            pl.concat(item.products for _, item in ranked),
+            pl.concat(item.volumes for _, item in ranked),
+            directory,
+            runner.replay_count,
+        )
+        write_outputs(result, scenario, changes, periods.unit)
+    return result
