@@ -5,9 +5,8 @@ from collections.abc import Callable
 from functools import cache
 from typing import Any, Final, cast
 
-from llvmlite import ir
 from numba import types
-from numba.core.cgutils import get_or_insert_function
+from numba.core import cgutils
 from numba.extending import intrinsic
 
 _ORDERING: Final = "seq_cst"
@@ -74,9 +73,10 @@ def _define_compare_exchange(_typing: Any, address: Any, expected: Any, value: A
 def _define_pause(_typing: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, _arguments: Any) -> None:
         if platform.machine() == "x86_64":
-            signature = ir.FunctionType(ir.VoidType(), [])
+            llvm: Any = cgutils
+            signature = llvm.ir.FunctionType(llvm.ir.VoidType(), [])
             builder.call(
-                get_or_insert_function(builder.module, signature, "llvm.x86.sse2.pause"), []
+                llvm.get_or_insert_function(builder.module, signature, "llvm.x86.sse2.pause"), []
             )
 
     return types.void(), generate_code
