@@ -19,14 +19,11 @@ from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS
 from lighttime.emulator.sync.table import (
     HALTED_GENERATION,
     IS_CLOSING,
-    OPEN_SLOT_COUNT,
     SYNC_REQUEST,
 )
 from lighttime.plan.constants import MILLISECOND, NEVER
 
 _MAX_UNLOGGED_SIZE: Final = 64_000
-# With slots, idle cores wait for the reports of hubs, and a report wakes no sleeping coordinator.
-_SLOT_STEP_EVENTS: Final = 2
 # Wall nanoseconds. Nodes commit at the same multiples of the period, so that their delays overlap.
 _MIN_COMMIT_PERIOD: Final = 100 * MILLISECOND
 _COMMIT_PERIOD_PER_NODE: Final = 4 * MILLISECOND
@@ -63,7 +60,6 @@ class UnpacedLoop:
         self._log: FrameLog = sync.inbox.log
         self._checkpoints = checkpoints
         self._table = context.table
-        self._slots: memoryview = context.table.slots[0].data
         self._store_directory = context.store_directory
         self._commits = DeferredCommits(context, sync)
         self._pacing_time: int = NEVER if run_config.speed is None else run_config.fast_forward
@@ -76,7 +72,6 @@ class UnpacedLoop:
         self._commit_deadline = 0
         self._status_deadline = 0
         self._wake_deadline = 0  # later, so that a grant usually comes first
-        self._max_step_events = MAX_STEP_EVENTS
         self._is_halted = False
         self._requested_time = 0  # a neighbor waits for the sync of the events before this time
         self._has_finished = False
@@ -155,7 +150,7 @@ class UnpacedLoop:
                 self._status_deadline = self._commit_deadline = 0
                 return node.now
             event_count += 1
-            if event_count >= self._max_step_events or size >= MAX_STEP_BYTES:
+            if event_count >= MAX_STEP_EVENTS or size >= MAX_STEP_BYTES:
                 limit = time + 1
             time = sync.inbox.get_next_time()
         return time
@@ -202,9 +197,6 @@ class UnpacedLoop:
 
     def _run_periodic_tasks(self, now: int) -> None:
         node, commits = self._sync.node, self._commits
-        self._max_step_events = (
-            _SLOT_STEP_EVENTS if self._slots[OPEN_SLOT_COUNT] else MAX_STEP_EVENTS
-        )
         is_checkpoint_due = self._checkpoints.is_due(node)
         if now >= self._commit_deadline or is_checkpoint_due:
             self._commit_deadline = now + self._commit_period - now % self._commit_period

@@ -40,6 +40,7 @@ from lighttime.emulator.sync.wakeup import (
     IN_FUTEX,
     NOTIFIED,
     QUEUED,
+    begin_sleep,
     read_monotonic_time,
     wait_for_wake,
     wake_process,
@@ -47,9 +48,11 @@ from lighttime.emulator.sync.wakeup import (
 from lighttime.protocol.numba_kernels import compile_kernel
 
 # In wall nanoseconds:
-_POLL_TIME: Final = 2_000_000  # after this, an idle owner releases its slot
+_POLL_TIME: Final = 500_000  # after this, an idle owner releases its slot
 _BUSY_PERIOD: Final = 1_000_000  # a node that waits again within this time is likely a hub
 _STEAL_DELAY: Final = 2_000  # for this long, a queued node is left to the slot that it last owned
+_FILL_DELAY: Final = 3_000  # and for this long, to all idle owners
+_HUB_DELAY: Final = 4_000  # a hub polls this long before it gives up its core
 _AFFINITY_WINDOW: Final = 64  # the number of entries among which a slot looks for such a node
 _PAUSE_COUNT: Final = 8
 _SLOT_SIZE: Final = WORD_SIZE * SLOT_WIDTH
@@ -134,7 +137,7 @@ def fill_slots(slots: int, wake_descriptor: int) -> None:
             if not entry:
                 return
             now = read_monotonic_time(slots - WORD_SIZE * ROW_WIDTH)
-            deadline = deadline or now + 4 * _STEAL_DELAY  # owners that poll are faster
+            deadline = deadline or now + _FILL_DELAY  # owners that poll are faster
             if now >= deadline and _claim_entry(slots, address, entry):
                 _pass_slot(slots, number, entry >> _SLOT_BITS, wake_descriptor)
     while not open_count:
@@ -157,7 +160,6 @@ def _poll_queue(slots: int, row: int, wake_descriptor: int) -> None:
     """Return once the process of `row` is notified, or owns no slot."""
     number = load_word(row + WORD_SIZE * LAST_SLOT)
     now = start = read_monotonic_time(row)
-    # A hub keeps its core unless no other owner is idle.
     is_busy = start < load_word(row + WORD_SIZE * WAIT_START_TIME) + _BUSY_PERIOD
     store_word(row + WORD_SIZE * WAIT_START_TIME, start)
     empty_time = start if is_busy else 0  # when the queue was last seen empty
@@ -165,17 +167,21 @@ def _poll_queue(slots: int, row: int, wake_descriptor: int) -> None:
         is_open = number <= load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT)
         address, entry = _find_entry(slots, number)
         if is_open and entry:
-            delay = 2 if is_busy else 0 if entry & _SLOT_MASK == number else 1
-            if now >= empty_time + delay * _STEAL_DELAY and _claim_entry(slots, address, entry):
+            delay = 0 if entry & _SLOT_MASK == number else _STEAL_DELAY
+            if now >= empty_time + (_HUB_DELAY if is_busy else delay) and _claim_entry(
+                slots, address, entry
+            ):
+                begin_sleep(row)  # or else a grant would make it run beside the new owner
                 _pass_slot(slots, number, entry >> _SLOT_BITS, wake_descriptor)
                 return
         elif is_open and now <= start + _POLL_TIME:
             empty_time = now
             for _ in range(_PAUSE_COUNT):
                 pause_core()
-        else:
+        elif begin_sleep(row):
             exchange_word(slots + _SLOT_SIZE * number + WORD_SIZE * SLOT_OWNER, 0)
             wake_process(slots - WORD_SIZE * ROW_WIDTH, wake_descriptor)  # the coordinator
+            return
         now = read_monotonic_time(row)
 
 

@@ -69,6 +69,12 @@ def wake_process(row: int, wake_descriptor: int) -> None:
         _sendto(wake_descriptor, row, 1, _MSG_DONTWAIT, address, SOCKET_ADDRESS_SIZE)
 
 
+@compile_kernel
+def begin_sleep(row: int) -> bool:
+    """Request wake-ups of the futex. Return False if one has occurred or is requested already."""
+    return compare_exchange_word(row, _AWAKE, IN_FUTEX) == _AWAKE
+
+
 @partial(compile_kernel, nogil=True)  # the store's thread runs meanwhile
 def wait_for_wake(row: int, spin_time: int, timeout: int) -> int:
     """Poll for `spin_time` and sleep for `timeout` nanoseconds. Return the grant number."""
@@ -76,11 +82,17 @@ def wait_for_wake(row: int, spin_time: int, timeout: int) -> int:
         deadline = read_monotonic_time(row) + spin_time
         while load_word(row) != NOTIFIED and read_monotonic_time(row) < deadline:
             pass  # `sched_yield` would give a whole time slice to any other busy process
-    if timeout and compare_exchange_word(row, _AWAKE, IN_FUTEX) == _AWAKE:
+    if timeout:
+        begin_sleep(row)
         timespec = row + _TIMESPEC_OFFSET
         store_word(timespec, timeout // SECOND)
         store_word(timespec + WORD_SIZE, timeout % SECOND)
-        _syscall(_SYS_FUTEX, row, _FUTEX_WAIT, IN_FUTEX, timespec)
+        state = load_word(row)
+        while state in (IN_FUTEX, QUEUED):
+            _syscall(_SYS_FUTEX, row, _FUTEX_WAIT, state, timespec)
+            previous_state, state = state, load_word(row)
+            if state == previous_state:  # a timeout or a signal
+                break
     exchange_word(row, _AWAKE)
     return load_word(row + WORD_SIZE * GRANT_NUMBER)
 
