@@ -16,11 +16,7 @@ from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.recomputation import check_store_location, record_completion
 from lighttime.emulator.sync.frame_log import FrameLog
 from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS, Synchronizer
-from lighttime.emulator.sync.table import (
-    HALTED_GENERATION,
-    IS_CLOSING,
-    SYNC_REQUEST,
-)
+from lighttime.emulator.sync.table import HALTED_GENERATION, IS_CLOSING, SYNC_REQUEST
 from lighttime.plan.constants import MILLISECOND, NEVER
 
 _MAX_UNLOGGED_SIZE: Final = 64_000

@@ -49,7 +49,7 @@ from lighttime.protocol.numba_kernels import compile_kernel
 
 # In wall nanoseconds:
 _POLL_TIME: Final = 500_000  # after this, an idle owner releases its slot
-_BUSY_PERIOD: Final = 1_000_000  # a node that waits again within this time is likely a hub
+_HUB_PERIOD: Final = 1_000_000  # a node that waits again within this time is likely a hub
 _STEAL_DELAY: Final = 2_000  # for this long, a queued node is left to the slot that it last owned
 _FILL_DELAY: Final = 3_000  # and for this long, to all idle owners
 _HUB_DELAY: Final = 4_000  # a hub polls this long before it gives up its core
@@ -160,17 +160,16 @@ def _poll_queue(slots: int, row: int, wake_descriptor: int) -> None:
     """Return once the process of `row` is notified, or owns no slot."""
     number = load_word(row + WORD_SIZE * LAST_SLOT)
     now = start = read_monotonic_time(row)
-    is_busy = start < load_word(row + WORD_SIZE * WAIT_START_TIME) + _BUSY_PERIOD
+    is_hub = start < load_word(row + WORD_SIZE * WAIT_START_TIME) + _HUB_PERIOD
     store_word(row + WORD_SIZE * WAIT_START_TIME, start)
-    empty_time = start if is_busy else 0  # when the queue was last seen empty
+    empty_time = start if is_hub else 0  # when the queue was last seen empty
     while load_word(row) != NOTIFIED and _is_owner(slots, row):
         is_open = number <= load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT)
         address, entry = _find_entry(slots, number)
         if is_open and entry:
             delay = 0 if entry & _SLOT_MASK == number else _STEAL_DELAY
-            if now >= empty_time + (_HUB_DELAY if is_busy else delay) and _claim_entry(
-                slots, address, entry
-            ):
+            is_due = now >= empty_time + (_HUB_DELAY if is_hub else delay)
+            if is_due and _claim_entry(slots, address, entry):
                 begin_sleep(row)  # or else a grant would make it run beside the new owner
                 _pass_slot(slots, number, entry >> _SLOT_BITS, wake_descriptor)
                 return
