@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from lighttime.plan.settings import Settings
 
 _MAX_PASS_COUNT = 10
+# Up to this traffic, the ledger is small even if the estimate assumes bundles of the base size.
+_MAX_BASE_ESTIMATE_SIZE = 10**12
 
 
 def _print_resources(
@@ -66,6 +68,7 @@ def check_command(
     from lighttime.scenario.loader import inspect_scenario
     from lighttime.scenario.resolve import build_run_config, resolve_plan
     from lighttime.scenario.traffic_limit import check_traffic_limit, may_exceed_traffic_limit
+    from lighttime.solvers.small_stores import list_small_store_warnings
 
     traffic_end = None if duration is None else parse_duration(duration)
     with track_stage("reading the scenario"):
@@ -79,8 +82,9 @@ def check_command(
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
     run_plan = plan
-    if (scenario.backlog_lines or may_exceed_traffic_limit(plan)) and not problems:
-        try:  # that limit, and the storage that a backlog takes, depend on the run's fragment sizes
+    is_large = sum(flow.count_bytes(plan.end) for flow in plan.flows) > _MAX_BASE_ESTIMATE_SIZE
+    if (scenario.backlog_lines or is_large or may_exceed_traffic_limit(plan)) and not problems:
+        try:  # that limit, a backlog's storage and the ledger depend on the run's fragment sizes
             run_plan = build_run_config(scenario, settings, duration=traffic_end, load=load).plan
         except InputError as error:
             problems += error.problems
@@ -97,6 +101,8 @@ def check_command(
         )
     for flow in plan.flows:
         warnings += [f"{scenario.locate_flow(flow)}: {text}" for text in flow_warnings[flow.name]]
+    if not (problems or is_delivered):
+        warnings += list_small_store_warnings(plan, settings)
     if capacity:
         assessment, actual = capacity.result()
         text, capacity_warnings = describe_capacity(assessment, delivered_size)

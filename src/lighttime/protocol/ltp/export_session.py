@@ -22,6 +22,7 @@ from lighttime.plan.constants import (
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.block_offsets import count_bundles
 from lighttime.protocol.ltp.control import CancellationTable
+from lighttime.protocol.ltp.copies import count_copies
 from lighttime.protocol.ltp.events import (
     ExportCancelled,
     ExportCompleted,
@@ -83,10 +84,17 @@ class Checkpoint(Request):
 
 
 class EarlyRepair(DataSender):
-    """Repeats the red part of an open session in idle airtime, until its timer fires."""
+    """Repeats the red part of an open session, until its timer fires.
 
-    def __init__(self, export: ExportSession, transmissions: list[DataTransmission]) -> None:
+    If `is_urgent`, the first of `transmissions` has the session's rank. Others take idle airtime.
+    """
+
+    def __init__(
+        self, export: ExportSession, transmissions: list[DataTransmission], is_urgent: bool
+    ) -> None:
         super().__init__(BULK, REPETITION_KEY, export.link_mask)
+        if is_urgent:
+            self.priority, self.key = transmissions[0].priority, export.key
         self._export = export
         self.pending = transmissions
         self.expiry = 0  # any idle link takes it, whatever its loss rate
@@ -101,7 +109,8 @@ class EarlyRepair(DataSender):
         self._export.record_arrival(arrival)
         if self.pending[0].sent_count == self.pending[0].count:
             self.pending.pop(0)
-            self.key += 1  # the block with the fewest repetitions is next
+            # The block with the fewest repetitions is next.
+            self.priority, self.key = BULK, max(self.key, REPETITION_KEY) + 1
         if self.pending:
             self._export.hop.queue.add_sender(self, True)
         else:
@@ -182,6 +191,8 @@ class ExportSession(DataSender):
         self.has_long_delay = False  # on the link of the latest burst
         self.is_unconfirmable = False  # neither a report nor a custody signal can arrive
         self.has_deadline = False  # `expiry` stems from the deadline of a bundle
+        # With `balanced`: the bytes that a segment costs if it is not repaired by `expiry`.
+        self.unit_size = 0
         self._early_repair: EarlyRepair | None = None
         self._is_scheduled = False  # in the send queue, or being radiated
         self._is_closed = False
@@ -307,13 +318,17 @@ class ExportSession(DataSender):
                     deadline = self.hop.policy.find_custody_deadline(departure)
                     if deadline < NEVER:
                         self._emit_event(ExportRadiated(self.hop.peer, self._owner, deadline))
-                    if self.has_deadline and not is_finished:
+                    if (self.has_deadline or self._may_repeat()) and not is_finished:
                         self._start_early_repair(departure, arrival)
         if self.pending:
             self.hop.queue.add_sender(self, True)
             return
         self._is_scheduled = False
-        if is_finished and self.is_unconfirmable and self._queue_repetitions(departure):
+        if (
+            is_finished
+            and self._needs_repetitions(departure, arrival)
+            and self._queue_repetitions(departure)
+        ):
             self._emit_event(ExportCompleted(self.hop.peer, self._owner, self.get_arrival()))
             self._owner, self.is_unconfirmable = None, False
         elif is_finished or covers_prefix(self.claimed, self._red_length):
@@ -342,6 +357,8 @@ class ExportSession(DataSender):
         missing = find_missing(self.claimed, lower, upper)
         if missing:
             self._send_red(missing, USE_REPAIR, serial, self._can_buffer(measure_ranges(missing)))
+            if self._may_repeat() and not self.hop.round_trip.outbound.has_parallel_links:
+                self._repeat_last_repair(missing)
             self._emit_event(RepairQueued(self.hop.peer, self._owner))
         elif not self._checkpoints:
             self._start_inactivity_timer()
@@ -395,18 +412,56 @@ class ExportSession(DataSender):
         if event.owner is not None:
             self.hop.context.emit_event(event)
 
+    def _may_repeat(self) -> bool:
+        return self.has_long_delay and self.unit_size > 0
+
+    def _repeat_last_repair(self, missing: list[int]) -> None:
+        """Queue copies of the repair of `missing` if no other could follow it in time."""
+        round_trip, size = self.hop.round_trip, measure_ranges(missing)
+        start = round_trip.outbound.find_window(self.hop.context.now)[0]
+        next_arrival = round_trip.outbound.find_arrival(round_trip.find_reply_deadline(start))
+        if round_trip.outbound.find_arrival(start) < self.expiry < next_arrival:
+            loss, tail = round_trip.outbound.find_max_loss(start), self.pending[-1].tail
+            # Copies of a gap that an outage has left would cost more than a block.
+            count = self.hop.parameters.count_repetitions(size, loss)
+            for _ in range(min(count, self._red_length // size - 1)):
+                self.queue_data(missing, USE_REPAIR, tail.copy(), False)
+
     def _start_early_repair(self, departure: int, arrival: int) -> None:
-        """Repeat the block in this pass if a repair after its report would miss the deadline."""
-        hop, round_trip = self.hop, self.hop.round_trip
-        repair_time = round_trip.find_reply_deadline(departure - 1)
-        if arrival < self.expiry < round_trip.outbound.find_arrival(repair_time):
-            end = round_trip.outbound.find_window(departure - 1)[1]
-            end = min(end, departure + self.expiry - arrival)
-            transmissions = self._list_repetitions(departure)
-            if transmissions and end > departure:
-                self._early_repair = repair = EarlyRepair(self, transmissions)
-                hop.queue.add_sender(repair, False)
-                hop.context.set_timer(repair, end)
+        """Repeat the block in this pass if a repair after its report would be too late."""
+        hop, outbound = self.hop, self.hop.round_trip.outbound
+        repair_time = hop.round_trip.find_reply_deadline(departure - 1)
+        if not arrival < self.expiry < outbound.find_arrival(repair_time):
+            return
+        pass_end = outbound.find_window(departure - 1)[1]
+        end = min(pass_end, departure + self.expiry - arrival)
+        is_pass_ending = self._is_pass_ending(departure, arrival)
+        # With parallel links, `repair_time` is that of the slowest one.
+        if end <= departure or (
+            outbound.has_parallel_links and not (self.has_deadline or is_pass_ending)
+        ):
+            return
+        transmissions = self._list_repetitions(departure)
+        if transmissions:
+            loss = outbound.find_max_loss(departure - 1)
+            copy_count = count_copies(self.unit_size, hop.parameters.segment_size, loss)
+            is_urgent = copy_count > 1 and is_pass_ending and not self.has_deadline
+            self._early_repair = repair = EarlyRepair(self, transmissions, is_urgent)
+            hop.queue.add_sender(repair, is_urgent)
+            hop.context.set_timer(repair, end)
+
+    def _is_pass_ending(self, departure: int, arrival: int) -> bool:
+        """Return whether the pass ends within a round trip from `departure`."""
+        return self.hop.round_trip.outbound.find_window(departure - 1)[1] < 2 * arrival - departure
+
+    def _needs_repetitions(self, departure: int, arrival: int) -> bool:
+        """Return whether a block that gets no report is repeated. A resend needs another pass."""
+        return self.is_unconfirmable or (
+            self._owner is not None
+            and self._red_length > 0
+            and self._may_repeat()
+            and self._is_pass_ending(departure, arrival)
+        )
 
     def _list_repetitions(self, departure: int) -> list[DataTransmission]:
         """Return copies of the red part, if a link that carried it has losses."""
