@@ -4,8 +4,8 @@
 
 The trace has `contacts` and `state` of a `ContactGraph`, and two tables:
 
-- `events`, by node and then time: node, plan time, in-process nanoseconds, 1 unless a recorded frame
-  causes it, and 1 if it is passive.
+- `events`, by node and then time: node, plan time, in-process nanoseconds, 1 unless a recorded
+  frame causes it, and 1 if it is passive.
 - `frames`, by their first column: the emitting event, the receiver, and the event that it causes.
 
 Each argument overrides some `DEFAULTS`. Commits, checkpoints and the audit are not modelled.
