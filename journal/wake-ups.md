@@ -37,12 +37,35 @@ position in the peer's ledger.
 | Affinity | A slot prefers the nodes that it last ran, and a hub yields its core last. A node stays bound, so its next turn there needs no system call. |
 | Extended grants | A new grant number replaces the unread one. Only the latest number acknowledges the posted frames. |
 | Incremental safe times | `raise_safe_times` visits the nodes whose times change, and falls back to the full search after as many steps as there are edges. On the traces it took 7 to 10 µs instead of 33 to 49, succeeded in 93% to 99% of the passes, and always gave equal times. |
-| Short steps | Only with slots. Halcyon's events take 10 µs, and it keeps its long steps. |
 | One kernel reads all small messages, and kernels are called without Numba's dispatcher | In three pairs of concurrent runs of 300 nodes without slots, the nodes' CPU time fell by 4.5%, 6.4% and 4.4%. Receiving had been 15% of it. |
 
 `os.write` in place of `socket.send` gained nothing in a profile, and was reverted.
 
-The wall-time figures are in the next section.
+## On an idle machine
+
+32 virtual EPYC cores, seed 301, the second half of 12 s (`benchmarks/synchronization.py`). These are single runs; the repeated one differed by 4%.
+The first prototype reported after 2 events, and polled for 2 ms. Speed, and in parentheses grants per plan second:
+
+| | `multihomed` | `constellation` | `mars-relay` |
+|---|---|---|---|
+| Before | 1,339 (61) | 1,073 (111) | 932 (57) |
+| The first prototype | 1,029 and 1,066 (70) | 998 (117) | 739 (68) |
+| It with reports after 1 event | 772 (80) | | |
+| It with reports after 32 events (kept) | 1,485 (56) | 1,260 (95) | |
+| It polling for 0.5 ms (kept) | 1,254 | | |
+| It unbinding at each wake-up | 1,240 | | |
+| It first in, first out, without extensions | 1,133 (76) | | |
+| It without incremental safe times | 1,025 | | |
+| It without affinity | 1,064 | 744 | |
+| It with 30 slots, not 28 | 942 | 876 | |
+| It without `pause` instructions | 1,023 | | |
+
+**The simulation was wrong about short steps.** It promised 12% on `multihomed`, and they cost 30%. It charged a further step only 4 µs.
+
+That both unbinding and shorter polling gained 20% pointed to a race. A node that was granted while it passed its slot was only notified, and then ran
+on the same core as the new owner. It now announces its sleep first, so that it is queued like any other.
+
+That cause is inferred, and the final code has not been timed on an idle machine.
 
 ## Cold caches
 
@@ -73,6 +96,7 @@ The count of runnable tasks cannot tell these cases apart, so the rule remains. 
 
 The events. In the nodes' profile on `multihomed` they rose from 43% to 50% of the samples, without their Numba kernels. Sending takes 8%,
 receiving 9%, the futex 5%, commits and the frame log 8%. The slow events matter most: see the simulation's last rows.
+Before these changes, the three busiest hubs of a `multihomed` week used 192 to 225 CPU seconds each, polling included, which alone exceeds the target.
 
 The start is mostly serial and outside the emulator. Under the profiler, loading a week's plan took 7.5 s, its tables 2.7 s and the preflight
 1.1 s. The nodes themselves need about 13 CPU seconds in all.
