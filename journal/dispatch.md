@@ -4,7 +4,7 @@
 third of the speed of `multihomed`. Flat profiles showed no cause.
 
 All figures are plan seconds per wall second of the replay, with virtual payloads, seed 11, on a 32-core VM
-whose host had other tenants. [wake-ups](wake-ups.md) later changed the queues and the binding.
+whose host had other tenants. [wake-ups](wake-ups.md) later changed the queues.
 
 ## The critical path
 

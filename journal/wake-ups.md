@@ -34,7 +34,7 @@ position in the peer's ledger.
 | Change | How |
 |---|---|
 | One queue, by event time | The coordinator rewrites a shared list in each pass. Entries are only hints: a node is claimed by changing its wait state. |
-| Affinity | A slot prefers the nodes that it last ran, and a hub yields its core last. A node stays bound, so its next turn there needs no system call. |
+| Affinity | A slot prefers the nodes that it last ran, and a hub yields its core last. |
 | Extended grants | A new grant number replaces the unread one. Only the latest number acknowledges the posted frames. |
 | Incremental safe times | `raise_safe_times` visits the nodes whose times change, and falls back to the full search after as many steps as there are edges. On the traces it took 7 to 10 µs instead of 33 to 49, succeeded in 93% to 99% of the passes, and always gave equal times. |
 | One kernel reads all small messages, and kernels are called without Numba's dispatcher | In three pairs of concurrent runs of 300 nodes without slots, the nodes' CPU time fell by 4.5%, 6.4% and 4.4%. Receiving had been 15% of it. |
@@ -44,7 +44,7 @@ position in the peer's ledger.
 ## On an idle machine
 
 32 virtual EPYC cores, seed 301, the second half of 12 s (`benchmarks/synchronization.py`). These are single runs; the repeated one differed by 4%.
-The first prototype reported after 2 events, and polled for 2 ms. Speed, and in parentheses grants per plan second:
+The first prototype reported after 2 events, polled for 2 ms, and left a node bound to its core. Speed, and in parentheses grants per plan second:
 
 | | `multihomed` | `constellation` | `mars-relay` |
 |---|---|---|---|
@@ -53,7 +53,7 @@ The first prototype reported after 2 events, and polled for 2 ms. Speed, and in 
 | It with reports after 1 event | 772 (80) | | |
 | It with reports after 32 events (kept) | 1,485 (56) | 1,260 (95) | |
 | It polling for 0.5 ms (kept) | 1,254 | | |
-| It unbinding at each wake-up | 1,240 | | |
+| It unbinding at each wake-up (kept) | 1,240 | | |
 | It first in, first out, without extensions | 1,133 (76) | | |
 | It without incremental safe times | 1,025 | | |
 | It without affinity | 1,064 | 744 | |

@@ -1,7 +1,6 @@
 """Threads stand in for the node processes."""
 
 import os
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,7 +16,6 @@ from lighttime.emulator.sync.dispatch import (
 )
 from lighttime.emulator.sync.slot_control import SlotControl
 from lighttime.emulator.sync.table import (
-    BOUND_SLOT,
     CORE_MASK_WIDTH,
     GENERATION,
     GRANT_NUMBER,
@@ -25,7 +23,6 @@ from lighttime.emulator.sync.table import (
     HAS_INPUT,
     LAST_SLOT,
     OPEN_SLOT_COUNT,
-    PID,
     SLOT_CORE,
     SLOT_COUNT,
     SLOT_OWNER,
@@ -82,30 +79,6 @@ def test_queued_node_is_woken_when_all_slots_close(single_slot):
     assert table.rows[1, LAST_SLOT] == 0
 
 
-def test_process_stays_bound_to_the_core_of_its_slot_until_it_wakes_without_one(tmp_path):
-    table = SyncTable(tmp_path, 1)
-    cores = sorted(os.sched_getaffinity(0))
-    table.slots[0, [SLOT_COUNT, OPEN_SLOT_COUNT]] = 1
-    masks = list(map(slot_control.build_core_mask, (cores, cores[:1])))
-    table.slots[:2, SLOT_CORE : SLOT_CORE + CORE_MASK_WIDTH] = masks
-
-    def list_affinities():
-        table.rows[0, PID] = threading.get_native_id()
-        wait_as_node(table, 0)
-        bound_cores = os.sched_getaffinity(0)
-        wait_as_node(table, 0, 0)
-        return sorted(bound_cores), sorted(os.sched_getaffinity(0))
-
-    with ThreadPoolExecutor(1) as pool:
-        affinities = pool.submit(list_affinities)
-        while not mark_queued(table.slots.ctypes.data, table.rows[0].ctypes.data):
-            time.sleep(0.001)
-        write_queue_entry(table.slots.ctypes.data, 1, table.rows[0].ctypes.data)
-        write_queue_length(table.slots.ctypes.data, 1)
-        fill_slots(table.slots.ctypes.data, -1)
-        assert affinities.result(TIMEOUT_SECONDS) == (cores[:1], cores)
-
-
 @pytest.fixture
 def queued_line():
     """Yield a line of nodes a, b and c, whose only slot is busy. All seem to be asleep."""
@@ -132,7 +105,6 @@ def test_slot_goes_to_the_node_with_the_earliest_event(queued_line):
     for node, time_s in [(1, 500), (0, 11), (2, 10)]:
         report_wake_time(queued_line, node, time_s, time_s)
     assert table.rows[:3, WAIT_STATE].tolist() == [QUEUED, IN_FUTEX, QUEUED]
-    table.rows[2, BOUND_SLOT] = 1  # so that this process is not bound
     table.slots[1, SLOT_OWNER] = 0
     queued_line.run_scheduler()
     assert table.rows[:3, LAST_SLOT].tolist() == [0, 0, 1]

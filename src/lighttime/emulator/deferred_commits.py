@@ -65,7 +65,6 @@ class DeferredCommits:
         """Write the new events, or a confirmation that frees space. With `wait`, sync all."""
         node = self._sync.node
         committer = node.committer
-        self._sync.clock.unbind_process()  # the first commit starts the store's thread
         committer.confirm_releases(min(self._get_confirmed_time(), node.now))
         if self._unwritten_time < NEVER or committer.can_free_space() or (wait and self._unsynced):
             wait = wait or len(self._unsynced) >= _MAX_UNSYNCED_COUNT

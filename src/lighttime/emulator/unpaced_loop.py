@@ -110,7 +110,6 @@ class UnpacedLoop:
                 break
             else:
                 now = sync.wait_for_grant(now, self._wake_deadline - now)
-        clock.unbind_process()
         while not self._commits.confirm_all_releases():
             sync.wait_for_input(self._status_period)
 

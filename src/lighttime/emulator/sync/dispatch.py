@@ -23,8 +23,8 @@ from lighttime.emulator.sync.atomics import (
 )
 from lighttime.emulator.sync.table import (
     ALL_CORES,
-    BOUND_SLOT,
     CORE_MASK_WIDTH,
+    IS_BOUND,
     LAST_SLOT,
     MAX_SLOT_COUNT,
     OPEN_SLOT_COUNT,
@@ -120,9 +120,8 @@ def _pass_slot(slots: int, number: int, node: int, wake_descriptor: int) -> None
     row, slot = slots - node, slots + _SLOT_SIZE * number
     store_word(row + WORD_SIZE * LAST_SLOT, number)
     exchange_word(slot + WORD_SIZE * SLOT_OWNER, node)
-    if load_word(row + WORD_SIZE * BOUND_SLOT) != number:
-        _set_affinity(load_word(row + WORD_SIZE * PID), _MASK_SIZE, slot + WORD_SIZE * SLOT_CORE)
-        store_word(row + WORD_SIZE * BOUND_SLOT, number)
+    _set_affinity(load_word(row + WORD_SIZE * PID), _MASK_SIZE, slot + WORD_SIZE * SLOT_CORE)
+    store_word(row + WORD_SIZE * IS_BOUND, 1)
     wake_process(row, wake_descriptor)
 
 
@@ -184,13 +183,6 @@ def _poll_queue(slots: int, row: int, wake_descriptor: int) -> None:
         now = read_monotonic_time(row)
 
 
-@compile_kernel
-def unbind_process(slots: int, row: int) -> None:
-    """Let the calling process, which has `row`, and its new threads run on all cores."""
-    if exchange_word(row + WORD_SIZE * BOUND_SLOT, 0):
-        _set_affinity(0, _MASK_SIZE, slots + WORD_SIZE * ALL_CORES)
-
-
 @partial(compile_kernel, nogil=True)  # the store's thread runs meanwhile
 def wait_for_dispatch(
     slots: int, row: int, wake_descriptor: int, spin_time: int, timeout: int
@@ -201,8 +193,8 @@ def wait_for_dispatch(
     if load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT):
         spin_time = 0  # only owners poll
     grant_number = wait_for_wake(row, spin_time, timeout)
-    if not _is_owner(slots, row):  # an owner stays bound, since its next slot is often the same
-        unbind_process(slots, row)
+    if exchange_word(row + WORD_SIZE * IS_BOUND, 0):  # or else new threads would inherit the core
+        _set_affinity(0, _MASK_SIZE, slots + WORD_SIZE * ALL_CORES)
     return grant_number
 
 
@@ -210,4 +202,3 @@ def warm_up() -> None:
     """Load the kernels, so that forked processes share them."""
     words = np.zeros(ROW_WIDTH + SLOT_WIDTH, np.int64)
     wait_for_dispatch(words[ROW_WIDTH:].ctypes.data, words.ctypes.data, -1, 0, 0)
-    unbind_process(words[ROW_WIDTH:].ctypes.data, words.ctypes.data)

@@ -4,9 +4,8 @@ import os
 from collections.abc import Callable
 
 from lighttime.emulator.sync.atomics import get_entry_point
-from lighttime.emulator.sync.dispatch import unbind_process, wait_for_dispatch
+from lighttime.emulator.sync.dispatch import wait_for_dispatch
 from lighttime.emulator.sync.table import (
-    BOUND_SLOT,
     GENERATION,
     GRANT_SAFE_TIME,
     JOINING,
@@ -107,13 +106,8 @@ class NodeClock(Sleeper):
         self._taken_grant_number = self.grant_number
 
     def register_process(self) -> None:
-        """Let other nodes bind the calling process, which must be unbound, to their cores."""
+        """Let other nodes bind the calling process to their cores."""
         self.row[PID] = os.getpid()
-        self.row[BOUND_SLOT] = 0
-
-    def unbind_process(self) -> None:
-        """Call this before starting a thread or process, which would inherit a slot's core."""
-        unbind_process(self._slots_address, self._address)
 
     def wait_for_dispatch(self, spin_time: int, timeout: int) -> None:
         """As `wait_for_wake`, but pass this node's core to the next granted node."""

@@ -148,7 +148,6 @@ class Synchronizer:
     def wait_for_grant(self, now: int, timeout: int) -> int:
         """Sleep without watching the sockets. Take and return `time.monotonic_ns()`."""
         if self.is_blocked():
-            self.clock.unbind_process()
             self.wait_for_input(timeout)
         else:
             self.clock.wait_for_dispatch(self._spin_time, timeout)
