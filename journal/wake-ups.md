@@ -52,7 +52,7 @@ The first prototype reported after 2 events, polled for 2 ms, and left a node bo
 | The first prototype | 1,029 and 1,066 (70) | 998 (117) | 739 (68) |
 | It with reports after 1 event | 772 (80) | | |
 | It with reports after 32 events (kept) | 1,485 (56) | 1,260 (95) | |
-| It polling for 0.5 ms (kept) | 1,254 | | |
+| It polling for 0.5 ms | 1,254 | | |
 | It unbinding at each wake-up (kept) | 1,240 | | |
 | It first in, first out, without extensions | 1,133 (76) | | |
 | It without incremental safe times | 1,025 | | |
@@ -60,12 +60,26 @@ The first prototype reported after 2 events, polled for 2 ms, and left a node bo
 | It with 30 slots, not 28 | 942 | 876 | |
 | It without `pause` instructions | 1,023 | | |
 
-**The simulation was wrong about short steps.** It promised 12% on `multihomed`, and they cost 30%. It charged a further step only 4 µs.
+**The simulation was wrong about short steps.** It promised 12% on `multihomed`, and they cost 30%.
 
 That both unbinding and shorter polling gained 20% pointed to a race. A node that was granted while it passed its slot was only notified, and then ran
 on the same core as the new owner. It now announces its sleep first, so that it is queued like any other.
 
-That cause is inferred, and the final code has not been timed on an idle machine.
+A second series, on later code, has that fix, long steps and 0.5 ms of polling. The speed before differs from the first series, so compare within a table.
+
+| | `multihomed` | `constellation` | `mars-relay` |
+|---|---|---|---|
+| Before | 1,099 (61) | 975 (111) | 448, an unexplained outlier |
+| The second prototype | 1,627 and 1,631 (55) | 1,159 (94) | 971 (54) |
+| It unbinding at each wake-up (kept) | 1,703 | 979, on a contended host | 987 |
+| It polling for 0.15 ms (kept) | 1,770 | | |
+| It with 24 slots, not 28 | 1,750 | | |
+| It with reports after 6 events | 1,625 | | |
+| A hub keeps its core for 20 µs, not 4 | 1,643 | | 955 |
+| No delay for a node's last slot | 1,574 | | |
+
+The two kept variants were not timed together. The slots remain 28, because `constellation` fills them. Short steps no longer lose,
+so the race may explain their loss too, but they gain nothing.
 
 ## Cold caches
 
@@ -97,6 +111,8 @@ The count of runnable tasks cannot tell these cases apart, so the rule remains. 
 The events. In the nodes' profile on `multihomed` they rose from 43% to 50% of the samples, without their Numba kernels. Sending takes 8%,
 receiving 9%, the futex 5%, commits and the frame log 8%. The slow events matter most: see the simulation's last rows.
 Before these changes, the three busiest hubs of a `multihomed` week used 192 to 225 CPU seconds each, polling included, which alone exceeds the target.
+
+A week of imaging on 250 nodes is bound by one hub, with 223 CPU seconds in 297 s; no scheduler helps there.
 
 The start is mostly serial and outside the emulator. Under the profiler, loading a week's plan took 7.5 s, its tables 2.7 s and the preflight
 1.1 s. The nodes themselves need about 13 CPU seconds in all.

@@ -48,7 +48,7 @@ from lighttime.emulator.sync.wakeup import (
 from lighttime.protocol.numba_kernels import compile_kernel
 
 # In wall nanoseconds:
-_POLL_TIME: Final = 500_000  # after this, an idle owner releases its slot
+_POLL_TIME: Final = 150_000  # after this, an idle owner releases its slot
 _HUB_PERIOD: Final = 1_000_000  # a node that waits again within this time is likely a hub
 _STEAL_DELAY: Final = 2_000  # for this long, a queued node is left to the slot that it last owned
 _FILL_DELAY: Final = 3_000  # and for this long, to all idle owners
