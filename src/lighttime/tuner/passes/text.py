@@ -16,7 +16,7 @@ from lighttime.tuner.passes.result import (
 )
 from lighttime.tuner.passes.trials import has_lower_costs
 from lighttime.tuner.whatif.result import OptionResult
-from lighttime.tuner.whatif.text import format_difference, format_mean
+from lighttime.tuner.whatif.text import format_mean
 
 
 def _count_passes(count: int) -> str:
@@ -118,10 +118,10 @@ def list_conclusions(summary: PassesSummary) -> list[str]:
 
 def tabulate_passes(summary: PassesSummary) -> list[TextTable]:
     def format_row(item: PassResult) -> list[str]:
-        effect = item.effect
+        effect, missed_count = item.effect, item.effect.missed_count.mean
         return [
             *(item.link, item.start, item.end, _sum_durations([item])),
-            format_difference(effect.missed_count),
+            "+" * (missed_count > 0) + format_mean(missed_count),
             _format_latency_change(effect.mean_latency_s.mean),
         ]
 
