@@ -27,7 +27,7 @@ Wall times are omitted, because the machine was overloaded.
 | Case | Request | Release | Replays |
 |---|---|---|---|
 | Halcyon week, all tracks cancelled for two days, 100 candidates; 6 samples, 16 passes tested for release | 3 passes: 3,251 missed products become 0, in all 6 unseen samples too | All 16 | 114 |
-| Mars relay plan with 2% lost passes, 30-minute extensions as 98 candidates; 20 samples | 2 passes: the own sample misses 14 instead of 16; no gain in unseen samples | | About 500 for the request |
+| Mars relay plan with 2% lost passes, 30-minute extensions as 98 candidates; 20 samples | 2 passes: the own sample misses 14 instead of 16; no gain in unseen samples | 8 of 64, at the fifth verification | 1,470 of 1 CPU second, including an earlier search's; about 500 for the request |
 
 ## Wrong guesses
 
@@ -36,6 +36,6 @@ Wall times are omitted, because the machine was overloaded.
 - **The path program on the plan's rows** was too large for the Halcyon week, whose rates change in steps, and
   silently gave no prices. It now gets whole passes at their mean rate, and takes 2 CPU seconds. It saved no
   replays on that case: about 60 before the reduction, with and without it.
-- **Refitting a failed release** alone did not end in the second case, since new samples lose other passes.
+- **Refitting a failed release** alone had not passed after three tries in the second case, since new samples lose other passes.
 - **Most replays of the second case are wasted** on a larger request for random losses, which unseen samples then
   reject. A cheap test for unrelated misses would save them.
