@@ -1,6 +1,7 @@
 """The route search against an exhaustive enumeration of routes."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import numpy as np
@@ -9,7 +10,7 @@ import pytest
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER, SECOND
 from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.cost_kernel import estimate_cost
-from lighttime.protocol.routing.cost_tables import NO_TABLE, CostTables
+from lighttime.protocol.routing.cost_tables import NO_TABLE, CostTables, create_table_ring
 from lighttime.protocol.routing.kernel import search_route
 from lighttime.protocol.routing.primitives import WORKSPACE_FULL, WORKSPACE_WIDTH
 from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key, get_node_key
@@ -195,6 +196,28 @@ def test_memory_mapped_tables_need_no_second_compilation(tmp_path):
     for tables in (run_config.routing_tables, load_run_config(tmp_path / "input").routing_tables):
         assert RouteSearch(tables, SECOND).find_route(0, 1, 0) == (2 * SECOND, [0])
     assert len(search_route.signatures) == 1
+
+
+def test_searches_share_views_only_for_the_same_arrays_and_thread():
+    plans = [make_scenario([("a", "b", start, 20)]).plan for start in (0, 5)]
+    tables, later_tables = (graph.build_graph_tables(plan, plan.contacts.rate) for plan in plans)
+    search = RouteSearch(tables, SECOND)
+    assert RouteSearch(tables, SECOND).windows is search.windows
+    with ThreadPoolExecutor(1) as pool:
+        assert pool.submit(RouteSearch, tables, SECOND).result().windows is not search.windows
+    tables.update(later_tables)
+    assert RouteSearch(tables, SECOND).find_route(0, 1, 0) == (7 * SECOND, [0])
+    assert search.find_route(0, 1, 0) == (2 * SECOND, [0])
+
+
+def test_new_search_uses_a_replaced_ring_while_an_earlier_search_exists():
+    plan = make_scenario([("a", "b", 0, 10)]).plan
+    tables = add_cost_tables(graph.build_graph_tables(plan, plan.contacts.rate), 1, SECOND, [0])
+    earlier = RouteSearch(tables, SECOND)
+    ring = create_table_ring(tables)
+    route = RouteSearch(tables, SECOND).find_route(0, 1, 0)
+    assert route == earlier.find_route(0, 1, 0)
+    assert len(ring.list_built_targets()) == 1
 
 
 def test_airtime_beyond_64_bits_does_not_wrap_around():

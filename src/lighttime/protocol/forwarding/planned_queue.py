@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import QUEUED_ADDITIONAL_HOP, QUEUED_RETRY, STATE_NO_ROUTE
 from lighttime.plan.constants import BULK, EXPEDITED, HOUR, NEVER, SECOND
 from lighttime.plan.cursor import compute_airtime
@@ -36,6 +38,11 @@ _DISPLACEMENT_SLACK_DIVISOR: Final = 16
 _MAX_ROUTE_AGE: Final = HOUR  # released bookings can make another route cheaper
 _LATE_DELAY_DIVISOR: Final = 8  # a late bundle awaits a plan for at most 1/n of its lead time
 _COPY_RETRY_TIME: Final = 10 * SECOND  # between plans while a second copy awaits a booking
+_MASK_WIDTH: Final = 61  # compiled code would box more bits
+
+
+def _get_node_bit(node: int) -> int:
+    return 1 << node % _MASK_WIDTH
 
 
 class _Review(Timer):
@@ -102,6 +109,7 @@ class PlannedQueue(ClassQueue):
         self.delay_budget = DelayBudget()
         self._valid_until = NEVER
         self._review = _Review(key)
+        self._receiver_mask = 0  # a Bloom filter of the nodes on the routes, and `avoided_nodes`
 
     def get_key(self, bundle_range: BundleRange) -> int:
         return bundle_range.get_first_expiry() - bundle_range.lead_time
@@ -149,6 +157,12 @@ class PlannedQueue(ClassQueue):
         first = assignments[0].allocation
         route = first.route
         self.avoided_nodes = plan.finder.avoided_nodes
+        self._receiver_mask = 0
+        for node in self.avoided_nodes:
+            self._receiver_mask |= _get_node_bit(node)
+        for assignment in assignments:
+            for hop in assignment.allocation.route.hops:
+                self._receiver_mask |= _get_node_bit(hop.receiver)
         self.departure_limit = first.departure_limit
         if not plan.has_reused_route:
             is_cheapest = first.basis in (BASIS_CHEAPEST, BASIS_VISITED) and not self.avoided_nodes
@@ -168,6 +182,8 @@ class PlannedQueue(ClassQueue):
 
     def depends_on(self, sender: int, receiver: int) -> bool:
         """Return whether the plan uses the hop from `sender`, or avoids any, into `receiver`."""
+        if not self._receiver_mask & _get_node_bit(receiver):
+            return False
         for assignment in self.planned:
             for hop in assignment.allocation.route.hops:
                 if hop.receiver == receiver and hop.sender == sender:
@@ -210,6 +226,7 @@ class PlannedQueue(ClassQueue):
         self.schedule.set_timer(self._review, min(self.plan_time, self.find_review_time()))
 
 
+@mypyc_attr(free_list_len=1)
 class RouteAssignment(Assignment):
     def __init__(self, queue: PlannedQueue, hop: HopQueue, allocation: Allocation) -> None:
         super().__init__(queue, hop)

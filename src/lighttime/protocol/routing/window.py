@@ -1,9 +1,12 @@
 """One window of the contact graph, decoded from the search's tables."""
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.search import RouteSearch
 
 
+@mypyc_attr(acyclic=True)
 class GraphWindow:
     def __init__(self, search: RouteSearch, index: int) -> None:
         fields: list[int] = search.windows[:, index].tolist()
