@@ -64,6 +64,7 @@ COMPILED_PATTERNS = [
             "payloads",
             "recomputation",
             "shards/shard",
+            "sync/batch_receiver",
             "sync/frame_codec",
             "sync/frame_log",
             "sync/frame_message",

@@ -78,6 +78,7 @@ class UnpacedLoop:
         """Return after a scripted crash, or when the node must close or be paced."""
         sync = self._sync
         clock = sync.clock
+        clock.register_process()
         self._commits.attach_node()
         now = monotonic_ns()
         while not clock.header[IS_CLOSING]:
