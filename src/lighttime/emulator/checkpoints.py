@@ -1,6 +1,6 @@
 """Checkpoints of a node in an unpaced run, which bound the time to recompute it.
 
-A node pickles itself into a file beside its frame log, and does not wait for the disk. A restart
+A node pickles itself into a file beside its frame log, and does not sync that file. A restart
 therefore verifies each checkpoint against the files that have survived. Without a valid one, it
 replays the whole frame log.
 """
@@ -19,6 +19,7 @@ import zstandard
 from lighttime.emulator.capture.recorder import list_captured_links
 from lighttime.emulator.checkpoint_period import PERIOD_VARIABLE, read_period_variable
 from lighttime.emulator.context import NodeContext
+from lighttime.emulator.heap_template import discard_unchanged_pages, has_heap_template
 from lighttime.emulator.ledger_prefix import OutdatedStoreError
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.state_pickle import (
@@ -131,6 +132,8 @@ class Checkpoints:
     def write_checkpoint(self, sync: Synchronizer) -> None:
         """The frame log must have all received frames, and all emitted ones must have been sent."""
         start_time = time.thread_time()
+        if has_heap_template():  # first, so that no node waits for the disk at its peak memory
+            sync.node.committer.store.stop_writer_thread()
         self._plan_time = sync.node.now
         try:
             data = self._encode_checkpoint(sync)
@@ -148,6 +151,7 @@ class Checkpoints:
         except OSError as error:  # a restart rejects the partial file, and uses the previous one
             _logger.warning("cannot write %s: %s", latest_path, error)
         release_free_memory()
+        discard_unchanged_pages()
         self._schedule_checkpoint(time.thread_time() - start_time)
 
     def delete_files(self) -> None:

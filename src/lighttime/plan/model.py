@@ -359,7 +359,9 @@ class Plan:
     def find_links(self, node: int, peer: int) -> list[int]:
         """Return the links from `node` to `peer`."""
         links = self.get_outbound_links(node)
-        return [link for link in links if self.link_destination[link] == peer]
+        destinations = self.link_destination[links.start : links.stop]
+        first, end = destinations.searchsorted([peer, peer + 1]).tolist()
+        return list(links[first:end])
 
     def get_outbound_links(self, node: int) -> range:
         return range(int(self.link_offsets[node]), int(self.link_offsets[node + 1]))

@@ -277,6 +277,11 @@ class DiskStore:
     def free_extent(self, position: int, size: int) -> None:
         self._payloads.free_extent(position, size)
 
+    def stop_writer_thread(self) -> None:
+        assert self._identity is None
+        if self._is_open:
+            self._writer.stop_thread()
+
     def trim_free_extents(self) -> None:
         if self._is_open:
             self._payloads.trim_free_extents()

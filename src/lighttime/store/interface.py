@@ -108,6 +108,12 @@ class Store(Protocol):
     def free_extent(self, position: int, size: int) -> None:
         """Free an extent, or adjacent ones, for reuse once all commits so far are durable."""
 
+    def stop_writer_thread(self) -> None:
+        """Wait until all commits are durable, and leave no thread until the next commit.
+
+        The store must have no `identity`, whose files that thread verifies.
+        """
+
     def trim_free_extents(self) -> None:
         """Return spare storage to a disk that is filling. `commit` does so too."""
 

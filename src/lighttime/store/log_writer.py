@@ -182,18 +182,27 @@ class LogWriter:
                 if not self._is_notified:
                     os.eventfd_read(self._notification_fd)
 
+    def stop_thread(self) -> None:
+        """Wait until all commits are durable, then stop the thread. A later commit starts one."""
+        self._wait_until_durable()
+        self._join_thread()
+        self._thread, self._is_closing = None, False
+
     def close(self) -> None:
         """Wait until all commits are durable, then stop the thread."""
         try:
             self._wait_until_durable()
         finally:
-            with self._lock:
-                self._is_closing = True
-                self._condition.notify_all()
-            if self._thread is not None:
-                self._thread.join()
+            self._join_thread()
             self._is_notified = False
             os.close(self._notification_fd)
+
+    def _join_thread(self) -> None:
+        with self._lock:
+            self._is_closing = True
+            self._condition.notify_all()
+        if self._thread is not None:
+            self._thread.join()
 
     def _wait_until_durable(self) -> None:
         with self._lock:

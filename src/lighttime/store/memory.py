@@ -117,6 +117,9 @@ class MemoryStore:
     def free_extent(self, position: int, size: int) -> None:
         self._allocator.free_extent(position, size, self._get_issued_ticket())
 
+    def stop_writer_thread(self) -> None:
+        pass
+
     def trim_free_extents(self) -> None:
         pass
 

@@ -4,9 +4,23 @@ import gc
 import mmap
 import os
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Final, NoReturn
 
+from lighttime.emulator.heap_template import create_heap_template
+
 _MIN_FORKS_PER_CORE: Final = 16
+_MIN_TEMPLATE_COUNT: Final = 200  # from here on, a heap template saves more memory than it takes
+
+
+def _fork_parent(main: Callable[[], None]) -> int:
+    """Run `main` in a child that exits afterwards, and return its pid."""
+    if pid := os.fork():
+        return pid
+    try:
+        main()
+    finally:
+        os._exit(0)
 
 
 def fork_processes(mains: Sequence[Callable[[], NoReturn]]) -> list[int]:
@@ -20,18 +34,24 @@ def fork_processes(mains: Sequence[Callable[[], NoReturn]]) -> list[int]:
         for index in range(start, len(mains), step):
             pids[index] = os.fork() or mains[index]()
 
+    def fork_in_parallel() -> None:
+        parent_count = min(len(os.sched_getaffinity(0)), len(mains) // _MIN_FORKS_PER_CORE) or 1
+        parent_pids = [
+            _fork_parent(partial(fork_range, start, parent_count))
+            for start in range(1, parent_count)
+        ]
+        fork_range(0, parent_count)
+        for pid in parent_pids:
+            os.waitpid(pid, 0)
+
+    def fork_from_template() -> None:
+        create_heap_template()
+        fork_in_parallel()
+
     if mains:
         gc.freeze()  # a child's collections would copy the pages of the objects that they traverse
-    parent_count = min(len(os.sched_getaffinity(0)), len(mains) // _MIN_FORKS_PER_CORE) or 1
-    parent_pids = []
-    for start in range(1, parent_count):
-        parent_pids.append(os.fork())
-        if not parent_pids[-1]:
-            try:
-                fork_range(start, parent_count)
-            finally:
-                os._exit(0)
-    fork_range(0, parent_count)
-    for pid in parent_pids:
-        os.waitpid(pid, 0)
+    if len(mains) < _MIN_TEMPLATE_COUNT:
+        fork_in_parallel()
+    else:  # in another process, so that the caller can still free its objects
+        os.waitpid(_fork_parent(fork_from_template), 0)
     return pids.tolist()

@@ -1,0 +1,250 @@
+"""Lets forked processes share again the inherited pages that only reference counts made them copy.
+
+The parent makes its objects immortal, and replaces its heap with a private mapping of a copy in a
+memory file, the *template*. A child discards each of its copied pages that equals the template's
+but for immortal reference counts. The next access maps the template's (journal/node-memory.md).
+"""
+
+import ctypes
+import gc
+import mmap
+import os
+import re
+import signal
+import sys
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from types import CodeType
+from typing import Final
+
+import numpy as np
+
+from lighttime.emulator.sync.atomics import declare_function, load_word, store_word
+from lighttime.plan.arrays import sort_unique
+from lighttime.plan.memory import release_free_memory
+from lighttime.plan.model import IntArray
+from lighttime.protocol.numba_kernels import compile_kernel
+from lighttime.transport.system_calls import create_memory_file
+
+_FILE_NAME: Final = "heap-template"
+_FILE_SIZE: Final = 1 << 40  # sparse; `realloc` can extend a mapping past its copied pages
+_MAPPED_NAME: Final = f" /memfd:{_FILE_NAME} ".encode()
+_MAPPING_PATTERN: Final = re.compile(rb"^(\w+)-(\w+) rw-p (\w+)", re.MULTILINE)
+_CONTAINER_TYPES: Final = frozenset([tuple, dict, CodeType])  # which the collector may not track
+_SIGNALS: Final = tuple(signal.valid_signals())
+# It exceeds the number of references that a process can hold, which a discarded page forgets.
+_IMMORTAL_COUNT: Final = 1 << 29
+_MAX_GAP_SIZE: Final = 256 << 10  # between two objects of one mapping
+_WORD_SIZE: Final = 8
+_POOL_SIZE: Final = 16 << 10  # of Python's allocator, as is the size of its largest block
+_MAX_BLOCK_SIZE: Final = 512
+_MAX_FILL_SIZE: Final = 8 << 20  # per block size
+# In an entry of /proc/self/pagemap, whose sign bit is set if the page is present.
+_IS_FILE_PAGE: Final = 1 << 61
+_PROTECTION: Final = mmap.PROT_READ | mmap.PROT_WRITE
+_MAP_FLAGS: Final = mmap.MAP_PRIVATE | 0x10  # MAP_FIXED
+_MADV_DONTNEED: Final = mmap.MADV_DONTNEED
+
+_allocate_object: Final = declare_function("PyObject_Malloc", 1)
+_malloc: Final = declare_function("malloc", 1)
+_sbrk: Final = declare_function("sbrk", 1)
+_pread: Final = declare_function("pread", 4)
+_pwrite: Final = declare_function("pwrite", 4)
+_mmap: Final = declare_function("mmap", 6)
+_madvise: Final = declare_function("madvise", 3)
+
+
+@compile_kernel
+def _raise_counts(addresses: IntArray) -> None:
+    for address in addresses:
+        count = load_word(address)
+        if 0 < count < 2 * _IMMORTAL_COUNT:  # or else the interpreter has made it immortal
+            store_word(address, count + _IMMORTAL_COUNT)
+
+
+@compile_kernel
+def _fill_free_blocks(max_size: int) -> None:
+    """Leak the free blocks of used pools and of malloc, so that new objects are in new pages."""
+    for size in range(16, _MAX_BLOCK_SIZE + 1, 16):
+        pool = used_size = 0
+        for _ in range(max_size // size):
+            block_pool = _allocate_object(size) // _POOL_SIZE
+            used_size = size + (used_size if block_pool == pool else 0)
+            pool = block_pool
+            if used_size > _POOL_SIZE - 2 * _MAX_BLOCK_SIZE:
+                break
+    for shift in range(12, 3, -1):
+        heap_end = _sbrk(0)
+        for _ in range(max_size >> shift):
+            _malloc(1 << shift)
+            if _sbrk(0) != heap_end:
+                break
+
+
+@compile_kernel
+def _map_template(descriptor: int, ranges: IntArray) -> None:
+    """No Python code may run between the copy of a range and its replacement."""
+    offset = 0
+    for index in range(len(ranges)):
+        start, size = ranges[index, 0], ranges[index, 1] - ranges[index, 0]
+        if _pwrite(descriptor, start, size, offset) == size:
+            _mmap(start, size, _PROTECTION, _MAP_FLAGS, descriptor, offset)
+        offset += size
+
+
+@compile_kernel
+def _is_unchanged(page: int, original: IntArray, ignored: IntArray) -> bool:
+    """`ignored` has the sorted start and end addresses of the words that may differ."""
+    position = np.searchsorted(ignored[0], page)
+    address = page
+    while address < page + original.nbytes:
+        if position < ignored.shape[1] and ignored[0, position] == address:
+            address = ignored[1, position]
+            position += 1
+        elif load_word(address) == original[(address - page) // _WORD_SIZE]:
+            address += _WORD_SIZE
+        else:
+            return False
+    return True
+
+
+@compile_kernel
+def _discard_pages(
+    descriptor: int, pagemap: int, ranges: IntArray, ignored: IntArray, buffers: IntArray
+) -> int:
+    """`ranges` has rows of (start, end, file offset), and `buffers` two pages outside them."""
+    entries, original = buffers[0], buffers[1]
+    page_size = original.nbytes
+    discarded_count = 0
+    for row in range(len(ranges)):
+        start, end, offset = ranges[row, 0], ranges[row, 1], ranges[row, 2]
+        for first in range(start, end, page_size * len(entries)):
+            size = _WORD_SIZE * min(len(entries), (end - first) // page_size)
+            size = _pread(pagemap, entries.ctypes.data, size, first // page_size * _WORD_SIZE)
+            for index in range(size // _WORD_SIZE):
+                page = first + index * page_size
+                if entries[index] < 0 and not entries[index] & _IS_FILE_PAGE:
+                    size = _pread(
+                        descriptor, original.ctypes.data, page_size, offset + page - start
+                    )
+                    if size == page_size and _is_unchanged(page, original, ignored):
+                        _madvise(page, page_size, _MADV_DONTNEED)
+                        discarded_count += 1
+    return discarded_count
+
+
+def warm_up() -> None:
+    """Load the kernels, so that forked processes share them."""
+    empty = np.zeros((2, 1), np.int64)
+    _raise_counts(empty[0, :0])
+    _fill_free_blocks(0)
+    _map_template(-1, empty[:0])
+    _discard_pages(-1, -1, empty[:0], empty, empty)
+
+
+def _is_supported() -> bool:
+    """Other allocators than glibc's expect zeros in the pages that they have discarded."""
+    with suppress(OSError):
+        allocators = (ctypes.CDLL(name).malloc for name in (None, "libc.so.6"))
+        is_glibc = len({ctypes.cast(malloc, ctypes.c_void_p).value for malloc in allocators}) == 1
+        probe = object()
+        count = ctypes.c_int64.from_address(id(probe)).value
+        return is_glibc and count == 1 and sys.implementation.name == "cpython"
+    return False
+
+
+def _list_objects() -> tuple[list[object], list[CodeType]]:
+    """Return the objects that the collector tracks and their members, and the code among them."""
+    gc.unfreeze()
+    level = gc.get_objects()
+    gc.freeze()
+    objects, codes = level.copy(), []
+    while level:
+        members = gc.get_referents(*level)
+        for item in level:
+            if type(item) is dict:
+                members += item
+            elif type(item) is CodeType:
+                codes.append(item)
+                members += item.co_consts, item.co_names, item.co_name, item.co_qualname
+        objects += members
+        containers = [item for item in members if type(item) in _CONTAINER_TYPES]
+        level = list({id(item): item for item in containers if not gc.is_tracked(item)}.values())
+    return objects, codes
+
+
+def _make_objects_immortal() -> IntArray:
+    """Return the sorted start and end addresses of the words whose changes can be forgotten.
+
+    Those are the reference counts, and whole code objects, which change only by specialization.
+    """
+    objects, codes = _list_objects()
+    starts = sort_unique(np.fromiter(map(id, objects), np.int64, len(objects)))
+    _raise_counts(starts)
+    ends = starts + _WORD_SIZE
+    if sys.version_info < (3, 12):  # from then on, code objects also own other memory
+        code_starts = np.fromiter(map(id, codes), np.int64, len(codes))
+        sizes = np.fromiter(map(sys.getsizeof, codes), np.int64, len(codes))
+        code_ends = code_starts + sizes + -sizes % _WORD_SIZE
+        is_in_one_page = code_starts // mmap.PAGESIZE == (code_ends - 1) // mmap.PAGESIZE
+        ends[starts.searchsorted(code_starts[is_in_one_page])] = code_ends[is_in_one_page]
+    return np.array([starts, ends])
+
+
+def _find_object_ranges(addresses: IntArray) -> IntArray:
+    """Return the (start, end) of each range of writable pages in which `addresses` are dense."""
+    ranges = []
+    for start, end, _ in _MAPPING_PATTERN.findall(Path("/proc/self/maps").read_bytes()):
+        first, last = addresses.searchsorted([int(start, 16), int(end, 16)])
+        pages = addresses[first:last] & -mmap.PAGESIZE
+        for part in np.split(pages, 1 + np.flatnonzero(np.diff(pages) > _MAX_GAP_SIZE)):
+            if len(part) and part[0] < part[-1]:
+                ranges.append((part[0], part[-1] + mmap.PAGESIZE))
+    return np.array(ranges, np.int64).reshape(-1, 2)
+
+
+class _Template:
+    """The template of this process, which it has created or inherited."""
+
+    descriptor = -1
+    ignored_ranges: IntArray  # from `_make_objects_immortal`
+
+
+def has_heap_template() -> bool:
+    return _Template.descriptor >= 0
+
+
+def create_heap_template() -> None:
+    """Prepare a process without threads to fork. None of its current objects is ever freed."""
+    if has_heap_template() or not _is_supported():
+        return
+    with suppress(OSError):  # such as a limit on the size of files
+        descriptor = create_memory_file(_FILE_NAME)
+        os.ftruncate(descriptor, _FILE_SIZE)
+        _Template.ignored_ranges = _make_objects_immortal()
+        _Template.descriptor = descriptor
+        ranges = _find_object_ranges(_Template.ignored_ranges[0])
+        release_free_memory()
+        _fill_free_blocks(_MAX_FILL_SIZE)
+        _map_template(descriptor, ranges)
+
+
+def discard_unchanged_pages() -> int:
+    """Return the number of freed pages. It is 0 without a template, or with a second thread."""
+    with suppress(OSError), ExitStack() as resources:
+        # A write between the comparison of a page and its discarding would be lost.
+        if not has_heap_template() or len(os.listdir("/proc/self/task")) > 1:
+            return 0
+        blocked = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
+        resources.callback(signal.pthread_sigmask, signal.SIG_SETMASK, blocked)
+        pagemap = os.open("/proc/self/pagemap", os.O_RDONLY)
+        resources.callback(os.close, pagemap)
+        memory = mmap.mmap(-1, 2 * mmap.PAGESIZE, mmap.MAP_PRIVATE)
+        buffers: IntArray = np.ndarray((2, mmap.PAGESIZE // _WORD_SIZE), np.int64, memory)
+        with open("/proc/self/maps", "rb") as file:  # ranges may have been unmapped or moved
+            rows = _MAPPING_PATTERN.findall(b"".join(line for line in file if _MAPPED_NAME in line))
+        ranges = np.array([int(text, 16) for row in rows for text in row], np.int64).reshape(-1, 3)
+        return _discard_pages(
+            _Template.descriptor, pagemap, ranges, _Template.ignored_ranges, buffers
+        )
+    return 0
