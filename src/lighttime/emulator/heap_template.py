@@ -13,6 +13,7 @@ import re
 import signal
 import sys
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from types import CodeType
 from typing import Final
@@ -41,6 +42,7 @@ _MAX_BLOCK_SIZE: Final = 512
 _MAX_FILL_SIZE: Final = 8 << 20  # per block size
 # In an entry of /proc/self/pagemap, whose sign bit is set if the page is present.
 _IS_FILE_PAGE: Final = 1 << 61
+_IS_SWAPPED: Final = 1 << 62
 _PROTECTION: Final = mmap.PROT_READ | mmap.PROT_WRITE
 _MAP_FLAGS: Final = mmap.MAP_PRIVATE | 0x10  # MAP_FIXED
 _MADV_DONTNEED: Final = mmap.MADV_DONTNEED
@@ -95,10 +97,10 @@ def _map_template(descriptor: int, ranges: IntArray) -> None:
 @compile_kernel
 def _is_unchanged(page: int, original: IntArray, ignored: IntArray) -> bool:
     """`ignored` has the sorted start and end addresses of the words that may differ."""
-    position = np.searchsorted(ignored[0], page)
+    position = np.searchsorted(ignored[1], page, "right")
     address = page
     while address < page + original.nbytes:
-        if position < ignored.shape[1] and ignored[0, position] == address:
+        if position < ignored.shape[1] and ignored[0, position] <= address:
             address = ignored[1, position]
             position += 1
         elif load_word(address) == original[(address - page) // _WORD_SIZE]:
@@ -109,37 +111,53 @@ def _is_unchanged(page: int, original: IntArray, ignored: IntArray) -> bool:
 
 
 @compile_kernel
+def _is_inside_object(address: int, ignored: IntArray) -> bool:
+    position = np.searchsorted(ignored[0], address)
+    return position > 0 and bool(ignored[1, position - 1] > address)
+
+
+@compile_kernel
 def _discard_pages(
-    descriptor: int, pagemap: int, ranges: IntArray, ignored: IntArray, buffers: IntArray
+    descriptor: int, pagemap: int, mapping: IntArray, ignored: IntArray, buffers: IntArray
 ) -> int:
-    """`ranges` has rows of (start, end, file offset), and `buffers` two pages outside them."""
+    """`mapping` is (start, end, file offset), and `buffers` are two pages outside the template.
+
+    The pages of one code object form a group, which is discarded as a whole or not at all.
+    """
     entries, original = buffers[0], buffers[1]
+    start, end, offset = mapping[0], mapping[1], mapping[2]
     page_size = original.nbytes
-    discarded_count = 0
-    for row in range(len(ranges)):
-        start, end, offset = ranges[row, 0], ranges[row, 1], ranges[row, 2]
-        for first in range(start, end, page_size * len(entries)):
-            size = _WORD_SIZE * min(len(entries), (end - first) // page_size)
-            size = _pread(pagemap, entries.ctypes.data, size, first // page_size * _WORD_SIZE)
-            for index in range(size // _WORD_SIZE):
-                page = first + index * page_size
-                if entries[index] < 0 and not entries[index] & _IS_FILE_PAGE:
-                    size = _pread(
-                        descriptor, original.ctypes.data, page_size, offset + page - start
-                    )
-                    if size == page_size and _is_unchanged(page, original, ignored):
-                        _madvise(page, page_size, _MADV_DONTNEED)
-                        discarded_count += 1
+    discarded_count = copied_count = 0
+    group_start, is_group_unchanged = start, not _is_inside_object(start, ignored)
+    for page in range(start, end, page_size):
+        index = (page - start) // page_size % len(entries)
+        if not index:
+            position = page // page_size * _WORD_SIZE
+            if _pread(pagemap, entries.ctypes.data, page_size, position) != page_size:
+                break
+        # A page that is swapped out may be a copy too.
+        is_group_unchanged = is_group_unchanged and not entries[index] & _IS_SWAPPED
+        if is_group_unchanged and entries[index] < 0 and not entries[index] & _IS_FILE_PAGE:
+            size = _pread(descriptor, original.ctypes.data, page_size, offset + page - start)
+            is_group_unchanged = size == page_size and _is_unchanged(page, original, ignored)
+            copied_count += 1
+        if not copied_count and is_group_unchanged:
+            group_start = page + page_size
+        elif not _is_inside_object(page + page_size, ignored):
+            if is_group_unchanged:
+                _madvise(group_start, page + page_size - group_start, _MADV_DONTNEED)
+                discarded_count += copied_count
+            group_start, is_group_unchanged, copied_count = page + page_size, True, 0
     return discarded_count
 
 
 def warm_up() -> None:
     """Load the kernels, so that forked processes share them."""
-    empty = np.zeros((2, 1), np.int64)
+    empty = np.zeros((2, 3), np.int64)
     _raise_counts(empty[0, :0])
     _fill_free_blocks(0)
     _map_template(-1, empty[:0])
-    _discard_pages(-1, -1, empty[:0], empty, empty)
+    _discard_pages(-1, -1, empty[0], empty, empty)
 
 
 def _is_supported() -> bool:
@@ -185,9 +203,7 @@ def _make_objects_immortal() -> IntArray:
     if sys.version_info < (3, 12):  # from then on, code objects also own other memory
         code_starts = np.fromiter(map(id, codes), np.int64, len(codes))
         sizes = np.fromiter(map(sys.getsizeof, codes), np.int64, len(codes))
-        code_ends = code_starts + sizes + -sizes % _WORD_SIZE
-        is_in_one_page = code_starts // mmap.PAGESIZE == (code_ends - 1) // mmap.PAGESIZE
-        ends[starts.searchsorted(code_starts[is_in_one_page])] = code_ends[is_in_one_page]
+        ends[starts.searchsorted(code_starts)] = code_starts + sizes + -sizes % _WORD_SIZE
     return np.array([starts, ends])
 
 
@@ -243,8 +259,7 @@ def discard_unchanged_pages() -> int:
         buffers: IntArray = np.ndarray((2, mmap.PAGESIZE // _WORD_SIZE), np.int64, memory)
         with open("/proc/self/maps", "rb") as file:  # ranges may have been unmapped or moved
             rows = _MAPPING_PATTERN.findall(b"".join(line for line in file if _MAPPED_NAME in line))
-        ranges = np.array([int(text, 16) for row in rows for text in row], np.int64).reshape(-1, 3)
-        return _discard_pages(
-            _Template.descriptor, pagemap, ranges, _Template.ignored_ranges, buffers
-        )
+        mappings = (np.array([int(text, 16) for text in row], np.int64) for row in rows)
+        discard = partial(_discard_pages, _Template.descriptor, pagemap)
+        return sum(discard(mapping, _Template.ignored_ranges, buffers) for mapping in mappings)
     return 0

@@ -11,7 +11,7 @@ import time
 from contextlib import suppress
 from typing import Final
 
-from lighttime.emulator import payload_kernel, payload_mover
+from lighttime.emulator import heap_template, payload_kernel, payload_mover
 from lighttime.emulator.application import ApplicationPort
 from lighttime.emulator.capture.recorder import capture_node, sync_captures
 from lighttime.emulator.checkpoints import Checkpoints
@@ -73,6 +73,7 @@ def warm_up() -> None:
     scheduler.warm_up()
     record_index.warm_up()
     payload_kernel.warm_up()
+    heap_template.warm_up()
     get_pad()
 
 
@@ -237,6 +238,7 @@ def _run_unpaced(
         sync.node.payloads.start_mover(context.runtime_directory, context.node)
     sync.join_host()
     loop = UnpacedLoop(context, sync, status, checkpoints)
+    heap_template.discard_unchanged_pages()
     _run_incarnations(context, sync, loop)
     _record_reconnections(context, sync.node)
     if not context.status[STATUS_WALL_ORIGIN]:

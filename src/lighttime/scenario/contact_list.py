@@ -66,7 +66,12 @@ class ContactList:
     def link_order(self) -> tuple[IntArray, IntArray]:
         """The rows with time after plan time 0, sorted by link and start, and their link keys."""
         keys = compute_link_keys(self.source, self.destination, self.link_type)
-        rows = np.lexsort((self.start, keys))
+        rows = self.start.argsort(kind="stable")
+        for column in (self.link_type, self.destination, self.source):
+            # A stable sort of 16-bit keys is a radix sort.
+            values = column - column.min(initial=0)
+            values = values.astype(np.min_scalar_type(values.max(initial=0)))
+            rows = rows[values[rows].argsort(kind="stable")]
         rows = rows[(np.maximum(self.start, 0) < self.end)[rows]]
         return rows, keys[rows]
 

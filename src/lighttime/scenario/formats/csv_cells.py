@@ -109,6 +109,9 @@ def _classify_rows(text: str, header: Header) -> pl.Expr:
 def _count_columns(text: str, header: Header) -> int:
     """Return a number of columns that exceeds the titles, and includes every non-empty cell."""
     count, separator = len(header.titles) + 1, header.separator
+    other_bytes = bytes(range(256)).translate(None, f"\n{separator}".encode())
+    if separator.encode() * count not in text.encode().translate(None, other_bytes):
+        return count  # no line has that many separators; the pattern takes ten times as long
     pattern = rf"(?m)^([^\n{separator}]*[{separator}]){{{count}}}[ {separator}]*[^\s{separator}]"
     if count > _MAX_EXCESS_COUNT or not pl.Series([text]).str.contains(pattern).any():
         return count
