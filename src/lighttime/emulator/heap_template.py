@@ -12,6 +12,7 @@ import os
 import re
 import signal
 import sys
+import time
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -25,6 +26,7 @@ from lighttime.plan.arrays import sort_unique
 from lighttime.plan.memory import release_free_memory
 from lighttime.plan.model import IntArray
 from lighttime.protocol.numba_kernels import compile_kernel
+from lighttime.store.interface import Store
 from lighttime.transport.system_calls import create_memory_file
 
 _FILE_NAME: Final = "heap-template"
@@ -36,6 +38,11 @@ _SIGNALS: Final = tuple(signal.valid_signals())
 # It exceeds the number of references that a process can hold, which a discarded page forgets.
 _IMMORTAL_COUNT: Final = 1 << 29
 _MAX_GAP_SIZE: Final = 256 << 10  # between two objects of one mapping
+# After a discard, a node copies about 700 pages again. The first periods free the most.
+_FIRST_PERIOD_SECONDS: Final = 20
+_MAX_PERIOD_SECONDS: Final = 80  # longer than that of the checkpoints of 1,000 nodes
+_THREAD_POLL_SECONDS: Final = 0.001
+_THREAD_POLL_COUNT: Final = 5
 _WORD_SIZE: Final = 8
 _POOL_SIZE: Final = 16 << 10  # of Python's allocator, as is the size of its largest block
 _MAX_BLOCK_SIZE: Final = 512
@@ -223,6 +230,8 @@ class _Template:
     """The template of this process, which it has created or inherited."""
 
     descriptor = -1
+    period = _FIRST_PERIOD_SECONDS
+    due_time = float("inf")  # of the next periodic discard, in `time.monotonic()`
     ignored_ranges: IntArray  # from `_make_objects_immortal`
 
 
@@ -245,11 +254,32 @@ def create_heap_template() -> None:
         _map_template(descriptor, ranges)
 
 
+def _has_other_threads() -> bool:
+    """The kernel can list a thread for a moment after `Thread.join`."""
+    for _ in range(_THREAD_POLL_COUNT):
+        if len(os.listdir("/proc/self/task")) == 1:
+            return False
+        time.sleep(_THREAD_POLL_SECONDS)
+    return True
+
+
+def discard_pages_if_due(store: Store) -> None:
+    """Call this just before a commit, when the thread of `store` is most likely idle."""
+    if time.monotonic() >= _Template.due_time:
+        store.stop_writer_thread()
+        release_free_memory()
+        discard_unchanged_pages()
+
+
 def discard_unchanged_pages() -> int:
     """Return the number of freed pages. It is 0 without a template, or with a second thread."""
+    if not has_heap_template():
+        return 0
+    _Template.due_time = time.monotonic() + _Template.period
+    _Template.period = min(2 * _Template.period, _MAX_PERIOD_SECONDS)
     with suppress(OSError), ExitStack() as resources:
         # A write between the comparison of a page and its discarding would be lost.
-        if not has_heap_template() or len(os.listdir("/proc/self/task")) > 1:
+        if _has_other_threads():
             return 0
         blocked = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
         resources.callback(signal.pthread_sigmask, signal.SIG_SETMASK, blocked)

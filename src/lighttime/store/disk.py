@@ -278,8 +278,7 @@ class DiskStore:
         self._payloads.free_extent(position, size)
 
     def stop_writer_thread(self) -> None:
-        assert self._identity is None
-        if self._is_open:
+        if self._is_open and self._identity is None:
             self._writer.stop_thread()
 
     def trim_free_extents(self) -> None:

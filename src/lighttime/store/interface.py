@@ -111,7 +111,7 @@ class Store(Protocol):
     def stop_writer_thread(self) -> None:
         """Wait until all commits are durable, and leave no thread until the next commit.
 
-        The store must have no `identity`, whose files that thread verifies.
+        It does nothing in the store of a paced run, whose thread also verifies its files.
         """
 
     def trim_free_extents(self) -> None:

@@ -104,7 +104,8 @@ class Launcher:
                 key = read_key(hosts_file.key_file)
                 machines = provisioning.hold_daemons(resources, hosts_file.hosts, key)
             plan = replace(run_config.plan, contacts=run_config.actual)  # outages fill the stores
-            model = ResourceModel(plan, run_config.payload_mode, run_config.settings)
+            is_paced = run_config.speed is not None
+            model = ResourceModel(plan, run_config.payload_mode, run_config.settings, is_paced)
             layout = provisioning.create_layout(run_config, model, hosts_file, machines)
             if hosts_file:
                 machines = [machines[hosts_file.hosts.index(host)] for host in layout.hosts]

@@ -12,7 +12,7 @@ import numpy as np
 
 from lighttime.analysis.audit.run_directory import MIN_SIZE_FOR_PROCESSES, TASK_SIZE
 from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT
-from lighttime.cluster.local.resources import Machine
+from lighttime.cluster.local.resources import MIN_TEMPLATE_PROCESS_COUNT, Machine
 from lighttime.emulator.descriptors import count_required_descriptors
 from lighttime.emulator.sync.synchronizer import MAX_STEP_EVENTS
 from lighttime.emulator.unpaced_loop import compute_retained_limit
@@ -34,7 +34,7 @@ from lighttime.store.extents import MAX_GROWTH_SIZE
 
 _TIME_STEP_COUNT: Final = 256
 _MIN_NODE_DISK: Final = 1_500_000
-_MIN_NODE_MEMORY: Final = 2_000_000
+_MIN_NODE_MEMORY: Final = 3_500_000  # with page tables and other kernel memory
 _MIN_MIRROR_MEMORY: Final = 1_000_000
 # The rest is fitted to measured runs (journal/resource-estimates.md).
 # A payload file over the bytes that are allocated in it. Up to 1.7 was measured.
@@ -57,6 +57,7 @@ _CONTACT_DISK: Final = 220  # in the run's input
 _LAUNCHER_MEMORY: Final = 150_000_000
 _SUPERVISOR_MEMORY: Final = 80_000_000  # with the coordinator
 _NODE_MEMORY: Final = 9_500_000
+_TEMPLATE_NODE_MEMORY: Final = 4_900_000  # of an unpaced node that discards its unchanged pages
 _MIRROR_MEMORY: Final = 4_000_000
 _NEIGHBOR_MEMORY: Final = 25_000  # per node and neighbor
 _RECORD_NODE_MEMORY: Final = 150
@@ -222,8 +223,13 @@ class ResourceModel:
     """What is computed once for a plan, to estimate the needs of any set of its nodes."""
 
     def __init__(
-        self, plan: Plan, payload_mode: PayloadMode, settings: Settings | None = None
+        self,
+        plan: Plan,
+        payload_mode: PayloadMode,
+        settings: Settings | None = None,
+        is_paced: bool = False,
     ) -> None:
+        self._is_paced = is_paced
         self._plan, settings = plan, settings or Settings()
         self._fragment_costs = _estimate_fragment_costs(plan, settings)
         samples = sample_routes(plan, settings)
@@ -252,7 +258,9 @@ class ResourceModel:
         base_memory = _LAUNCHER_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count
         state_memory = fragment_memory + _NEIGHBOR_MEMORY * self._neighbor_counts[nodes].sum()
         state_memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
-        node_memory = _NODE_MEMORY + min(_RECORD_NODE_MEMORY * records, _MAX_NODE_MEMORY_GROWTH)
+        discards_pages = count >= MIN_TEMPLATE_PROCESS_COUNT and not self._is_paced
+        node_memory: float = _TEMPLATE_NODE_MEMORY if discards_pages else _NODE_MEMORY
+        node_memory += min(_RECORD_NODE_MEMORY * records, _MAX_NODE_MEMORY_GROWTH)
         replay_memory = _SUPERVISOR_MEMORY + node_memory * count + _MIRROR_MEMORY * session_count
         worker_memory = _estimate_worker_memory(records * count)
         audit_memory = worker_memory or _RECORD_AUDIT_MEMORY * records * count
@@ -305,8 +313,8 @@ def check_resources(estimate: ResourceEstimate, machine: Machine, name: str) -> 
     if estimate.task_count > machine.task_limit:
         result.problems.append(
             f"{name} allows {machine.task_limit} processes and threads, and the run needs "
-            f"{estimate.task_count}; raise `ulimit -Hu` or the cgroup's pids.max, or use "
-            "--in-process or --hosts"
+            f"{estimate.task_count}; raise `ulimit -Hu`, the cgroup's pids.max, kernel.pid_max or "
+            "kernel.threads-max, or use --in-process or --hosts"
         )
 
     def compare_sizes(kind: str, available: int, least: int, expected: int, remedy: str) -> None:

@@ -1,26 +1,40 @@
 """Forks many processes on several cores, because a fork takes milliseconds of its caller's time."""
 
+import errno
 import gc
+import logging
 import mmap
 import os
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Final, NoReturn
 
+from lighttime.cluster.local.resources import MIN_TEMPLATE_PROCESS_COUNT
 from lighttime.emulator.heap_template import create_heap_template
 
 _MIN_FORKS_PER_CORE: Final = 16
-_MIN_TEMPLATE_COUNT: Final = 200  # from here on, a heap template saves more memory than it takes
+
+_logger: Final = logging.getLogger(__name__)
 
 
 def _fork_parent(main: Callable[[], None]) -> int:
-    """Run `main` in a child that exits afterwards, and return its pid."""
+    """Run `main` in a child whose exit status is an error number, and return its pid."""
     if pid := os.fork():
         return pid
+    error_number = 0
     try:
         main()
+    except Exception as error:
+        error_number = getattr(error, "errno", None) or errno.ECHILD
+        _logger.exception("forking failed")
     finally:
-        os._exit(0)
+        os._exit(error_number)
+
+
+def _wait_for_parents(pids: list[int]) -> None:
+    statuses = [os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) for pid in pids]
+    if (error_number := max(statuses, default=0)) > 0:
+        raise OSError(error_number, f"cannot fork: {os.strerror(error_number)}")
 
 
 def fork_processes(mains: Sequence[Callable[[], NoReturn]]) -> list[int]:
@@ -35,14 +49,10 @@ def fork_processes(mains: Sequence[Callable[[], NoReturn]]) -> list[int]:
             pids[index] = os.fork() or mains[index]()
 
     def fork_in_parallel() -> None:
-        parent_count = min(len(os.sched_getaffinity(0)), len(mains) // _MIN_FORKS_PER_CORE) or 1
-        parent_pids = [
-            _fork_parent(partial(fork_range, start, parent_count))
-            for start in range(1, parent_count)
-        ]
-        fork_range(0, parent_count)
-        for pid in parent_pids:
-            os.waitpid(pid, 0)
+        count = min(len(os.sched_getaffinity(0)), len(mains) // _MIN_FORKS_PER_CORE) or 1
+        parent_pids = [_fork_parent(partial(fork_range, start, count)) for start in range(1, count)]
+        fork_range(0, count)
+        _wait_for_parents(parent_pids)
 
     def fork_from_template() -> None:
         create_heap_template()
@@ -50,8 +60,8 @@ def fork_processes(mains: Sequence[Callable[[], NoReturn]]) -> list[int]:
 
     if mains:
         gc.freeze()  # a child's collections would copy the pages of the objects that they traverse
-    if len(mains) < _MIN_TEMPLATE_COUNT:
+    if len(mains) < MIN_TEMPLATE_PROCESS_COUNT:
         fork_in_parallel()
     else:  # in another process, so that the caller can still free its objects
-        os.waitpid(_fork_parent(fork_from_template), 0)
+        _wait_for_parents([_fork_parent(fork_from_template)])
     return pids.tolist()

@@ -1,5 +1,6 @@
 """What a machine can give to a run."""
 
+import contextlib
 import os
 import resource
 import shutil
@@ -14,6 +15,8 @@ from lighttime.plan.cgroup import get_cgroup_limit
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.memory import get_available_bytes
 
+# From this many on, processes are forked from a heap template, which takes 0.5 s and 200 MB.
+MIN_TEMPLATE_PROCESS_COUNT: Final = 200
 _REPEAT_COUNT: Final = 60
 _BENCHMARK_SIZE: Final = 20_000
 _REFERENCE_STEPS_PER_SECOND: Final = 9e6
@@ -48,6 +51,15 @@ def measure_core_speed() -> float:
     return _BENCHMARK_SIZE / min(durations) / _REFERENCE_STEPS_PER_SECOND
 
 
+def count_free_tasks() -> int:
+    """Return how many more processes and threads the kernel has identifiers and room for."""
+    with contextlib.suppress(OSError, ValueError):  # some sandboxes lack these files
+        limits = (Path("/proc/sys/kernel", name).read_text() for name in ("pid_max", "threads-max"))
+        task_count = Path("/proc/loadavg").read_text().split()[3].partition("/")[2]
+        return max(0, min(map(int, limits)) - int(task_count))
+    return UNLIMITED
+
+
 def describe_machine(directory: Path) -> Machine:
     """Describe this machine, with the file system that holds or will hold `directory`."""
     directory = directory.absolute()
@@ -56,7 +68,7 @@ def describe_machine(directory: Path) -> Machine:
     return Machine(
         core_count=len(os.sched_getaffinity(0)),
         descriptor_limit=_get_hard_limit(resource.RLIMIT_NOFILE),
-        task_limit=min(process_limit, get_cgroup_limit("pids.max")),
+        task_limit=min(process_limit, get_cgroup_limit("pids.max"), count_free_tasks()),
         memory_bytes=get_available_bytes(),
         disk_bytes=shutil.disk_usage(existing).free,
     )
