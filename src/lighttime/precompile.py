@@ -3,6 +3,7 @@
 `setup.py` runs this module on the files of a wheel, so that the first command compiles nothing.
 """
 
+from lighttime.emulator import heap_template
 from lighttime.emulator.node_process import warm_up
 from lighttime.emulator.shards import round_kernels
 from lighttime.emulator.smoke_test import find_undelivered_flows
@@ -25,6 +26,7 @@ def compile_kernels() -> None:
     plan, settings = build_plan(nodes, build_contact_list(contacts), [flow], HOUR), Settings()
     warm_up()
     round_kernels.warm_up()
+    heap_template.warm_up()
     ArrivalFinder(plan, settings).list_arrivals(0, 0)
     compute_path_bound(plan, settings)
     find_undelivered_flows(plan, settings)

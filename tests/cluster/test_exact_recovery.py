@@ -3,6 +3,7 @@
 import shutil
 import signal
 from contextlib import ExitStack, closing
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -47,6 +48,13 @@ for module, name in [(os, "memfd_create"), (os, "pidfd_open"), (signal, "pidfd_s
     vars(module).pop(name, None)
 os.fdatasync = lambda descriptor: time.sleep(0.02)
 """
+# Even a few nodes are forked from a heap template.
+TEMPLATE_CUSTOMIZATION = """
+import sys
+if "lighttime.cluster.local.supervisor" in sys.orig_argv:
+    from lighttime.cluster.local import resources
+    resources.MIN_TEMPLATE_PROCESS_COUNT = 2
+"""
 
 
 @pytest.fixture(scope="module")
@@ -87,6 +95,19 @@ def test_faults_leave_the_summary_unchanged(
 ):
     monkeypatch.setenv(PERIOD_VARIABLE, "0.02")
     run = FaultyRun(testbed, ring, host_count, Random(host_count))
+    assert run.inject_faults(faults) == faults
+    check_result(run, expected)
+
+
+def test_nodes_that_discard_their_pages_leave_the_summary_unchanged(
+    testbed, ring, expected, monkeypatch, customize_python
+):
+    customize_python(TEMPLATE_CUSTOMIZATION)
+    monkeypatch.setenv(PERIOD_VARIABLE, "0.05")
+    run = FaultyRun(testbed, ring, 0, Random(2))
+    status = wait_for_status(run.directory, "running")
+    assert "heap-template" in Path(f"/proc/{status.nodes[0].pid}/maps").read_text()
+    faults = ["kill_after_checkpoint", "kill_process"]
     assert run.inject_faults(faults) == faults
     check_result(run, expected)
 

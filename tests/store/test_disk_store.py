@@ -254,6 +254,16 @@ def test_rows_of_small_commits_are_archived_in_bounded_chunks(tmp_path):
     assert max(map(len, chunks)) <= MAX_JOINED_SIZE
 
 
+def test_stopped_writer_thread_starts_again_with_the_next_commit(store):
+    thread_count = threading.active_count()
+    for _ in range(2):
+        ticket = store.commit(b"record", b"", snapshot=False, wait=False)
+        assert threading.active_count() == thread_count + 1
+        store.stop_writer_thread()
+        assert store.get_durable_ticket() == ticket
+        assert threading.active_count() == thread_count
+
+
 def test_free_extents_keep_their_storage_until_the_disk_fills(store, tmp_path, monkeypatch):
     size = 8 << 20
     store.free_extent(store.allocate_extent(size), size)

@@ -159,7 +159,7 @@ def _discard_pages(
 
 
 def warm_up() -> None:
-    """Load the kernels, so that forked processes share them."""
+    """Load or compile the kernels."""
     empty = np.zeros((2, 3), np.int64)
     _raise_counts(empty[0, :0])
     _fill_free_blocks(0)
@@ -174,7 +174,8 @@ def _is_supported() -> bool:
         is_glibc = len({ctypes.cast(malloc, ctypes.c_void_p).value for malloc in allocators}) == 1
         probe = object()
         count = ctypes.c_int64.from_address(id(probe)).value
-        return is_glibc and count == 1 and sys.implementation.name == "cpython"
+        # From Python 3.14 on, the word of the count also has flags.
+        return is_glibc and count == 1 and sys.version_info < (3, 14)
     return False
 
 
@@ -209,7 +210,7 @@ def _make_objects_immortal() -> IntArray:
     ends = starts + _WORD_SIZE
     if sys.version_info < (3, 12):  # from then on, code objects also own other memory
         code_starts = np.fromiter(map(id, codes), np.int64, len(codes))
-        sizes = np.fromiter(map(sys.getsizeof, codes), np.int64, len(codes))
+        sizes = np.fromiter(map(object.__sizeof__, codes), np.int64, len(codes))
         ends[starts.searchsorted(code_starts)] = code_starts + sizes + -sizes % _WORD_SIZE
     return np.array([starts, ends])
 
@@ -243,6 +244,7 @@ def create_heap_template() -> None:
     """Prepare a process without threads to fork. None of its current objects is ever freed."""
     if has_heap_template() or not _is_supported():
         return
+    warm_up()
     with suppress(OSError):  # such as a limit on the size of files
         descriptor = create_memory_file(_FILE_NAME)
         os.ftruncate(descriptor, _FILE_SIZE)

@@ -73,7 +73,6 @@ def warm_up() -> None:
     scheduler.warm_up()
     record_index.warm_up()
     payload_kernel.warm_up()
-    heap_template.warm_up()
     get_pad()
 
 
