@@ -12,6 +12,7 @@ from lighttime.emulator.context import (
     NodeContext,
 )
 from lighttime.emulator.deferred_commits import DeferredCommits
+from lighttime.emulator.heap_template import discard_pages_if_due
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.recomputation import check_store_location, record_completion
 from lighttime.emulator.sync.frame_log import FrameLog
@@ -197,6 +198,7 @@ class UnpacedLoop:
             self._write_log()
             self._sync.outbox.drop_logged_messages()
             self._sync.outbox.close_idle_connections()
+            discard_pages_if_due(node.committer.store)
             commits.write_commit(False)
         elif self._is_waiting_for_space:
             commits.write_commit(False)

@@ -5,7 +5,7 @@ Only a lower bound refuses a run. The expected use, which is a heuristic, causes
 
 import os
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Final
 
 import numpy as np
@@ -141,6 +141,8 @@ def _estimate_fragment_costs(plan: Plan, settings: Settings) -> FloatArray:
     pairs = [pair for pair in zip(plan.flows, sizes, strict=True) if pair[0].max_size > pair[1]]
     if not pairs:
         return costs
+    sources = {flow.source.node for flow, _ in pairs}
+    plan = replace(plan, flows=[flow for flow in plan.flows if flow.source.node in sources])
     offered = np.zeros(len(plan.nodes))
     for flow in plan.flows:
         offered[flow.source.node] += flow.count_bytes(plan.end)
