@@ -103,7 +103,7 @@ def test_nodes_that_discard_their_pages_leave_the_summary_unchanged(
     testbed, ring, expected, monkeypatch, customize_python
 ):
     customize_python(TEMPLATE_CUSTOMIZATION)
-    monkeypatch.setenv(PERIOD_VARIABLE, "0.05")
+    monkeypatch.setenv(PERIOD_VARIABLE, "0.5")
     run = FaultyRun(testbed, ring, 0, Random(2))
     status = wait_for_status(run.directory, "running")
     assert "heap-template" in Path(f"/proc/{status.nodes[0].pid}/maps").read_text()

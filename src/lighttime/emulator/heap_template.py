@@ -120,7 +120,7 @@ def _is_unchanged(page: int, original: IntArray, ignored: IntArray) -> bool:
 @compile_kernel
 def _is_inside_object(address: int, ignored: IntArray) -> bool:
     position = np.searchsorted(ignored[0], address)
-    return position > 0 and bool(ignored[1, position - 1] > address)
+    return bool(position > 0 and ignored[1, position - 1] > address)
 
 
 @compile_kernel
