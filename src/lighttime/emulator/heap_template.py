@@ -38,9 +38,9 @@ _SIGNALS: Final = tuple(signal.valid_signals())
 # It exceeds the number of references that a process can hold, which a discarded page forgets.
 _IMMORTAL_COUNT: Final = 1 << 29
 _MAX_GAP_SIZE: Final = 256 << 10  # between two objects of one mapping
-# After a discard, a node copies about 700 pages again. The first periods free the most.
-_FIRST_PERIOD_SECONDS: Final = 20
-_MAX_PERIOD_SECONDS: Final = 80  # longer than that of the checkpoints of 1,000 nodes
+# After a discard, a node copies about 500 pages again. Code that runs once leaves the most, early.
+_FIRST_PERIOD_SECONDS: Final = 8.0
+_PERIOD_FACTOR: Final = 3
 _THREAD_POLL_SECONDS: Final = 0.001
 _THREAD_POLL_COUNT: Final = 5
 _WORD_SIZE: Final = 8
@@ -266,7 +266,7 @@ def _has_other_threads() -> bool:
 
 
 def discard_pages_if_due(store: Store) -> None:
-    """Call this just before a commit, when the thread of `store` is most likely idle."""
+    """This waits until `store` has synced its commits."""
     if time.monotonic() >= _Template.due_time:
         store.stop_writer_thread()
         release_free_memory()
@@ -278,7 +278,7 @@ def discard_unchanged_pages() -> int:
     if not has_heap_template():
         return 0
     _Template.due_time = time.monotonic() + _Template.period
-    _Template.period = min(2 * _Template.period, _MAX_PERIOD_SECONDS)
+    _Template.period *= _PERIOD_FACTOR
     with suppress(OSError), ExitStack() as resources:
         # A write between the comparison of a page and its discarding would be lost.
         if _has_other_threads():

@@ -192,13 +192,13 @@ class UnpacedLoop:
 
     def _run_periodic_tasks(self, now: int) -> None:
         node, commits = self._sync.node, self._commits
+        discard_pages_if_due(node.committer.store)
         is_checkpoint_due = self._checkpoints.is_due(node)
         if now >= self._commit_deadline or is_checkpoint_due:
             self._commit_deadline = now + self._commit_period - now % self._commit_period
             self._write_log()
             self._sync.outbox.drop_logged_messages()
             self._sync.outbox.close_idle_connections()
-            discard_pages_if_due(node.committer.store)
             commits.write_commit(False)
         elif self._is_waiting_for_space:
             commits.write_commit(False)
