@@ -5,6 +5,7 @@ memory file, the *template*. A child discards each of its copied pages that equa
 but for immortal reference counts. The next access maps the template's (journal/node-memory.md).
 """
 
+import copyreg
 import ctypes
 import gc
 import mmap
@@ -44,7 +45,9 @@ _PERIOD_FACTOR: Final = 3
 _THREAD_POLL_SECONDS: Final = 0.001
 _THREAD_POLL_COUNT: Final = 5
 _WORD_SIZE: Final = 8
-_POOL_SIZE: Final = 16 << 10  # of Python's allocator, as is the size of its largest block
+# These three are of Python's allocator. Other values would only save less memory.
+_POOL_SIZE: Final = 16 << 10
+_POOL_HEADER_SIZE: Final = 48
 _MAX_BLOCK_SIZE: Final = 512
 _MAX_FILL_SIZE: Final = 8 << 20  # per block size
 # In an entry of /proc/self/pagemap, whose sign bit is set if the page is present.
@@ -80,7 +83,7 @@ def _fill_free_blocks(max_size: int) -> None:
             block_pool = _allocate_object(size) // _POOL_SIZE
             used_size = size + (used_size if block_pool == pool else 0)
             pool = block_pool
-            if used_size > _POOL_SIZE - 2 * _MAX_BLOCK_SIZE:
+            if used_size + size > _POOL_SIZE - _POOL_HEADER_SIZE:  # this pool was empty
                 break
     for shift in range(12, 3, -1):
         heap_end = _sbrk(0)
@@ -179,6 +182,18 @@ def _is_supported() -> bool:
     return False
 
 
+def _fill_class_caches() -> None:
+    """Have each class changed now as its first lookup and its first pickling would change it."""
+    classes: list[type] = [object]
+    for item in classes:
+        classes += [child for child in type.__subclasses__(item) if child.__base__ is item]
+        if str(vars(item).get("__module__")).startswith("lighttime."):
+            copyreg._slotnames(item)  # type: ignore[attr-defined]
+    sys._clear_type_cache()  # an eviction would release a name that is not immortal
+    for item in classes:
+        type.__getattribute__(item, "__init__")  # assigns the class a version tag
+
+
 def _list_objects() -> tuple[list[object], list[CodeType]]:
     """Return the objects that the collector tracks and their members, and the code among them."""
     gc.unfreeze()
@@ -204,6 +219,7 @@ def _make_objects_immortal() -> IntArray:
 
     Those are the reference counts, and whole code objects, which change only by specialization.
     """
+    _fill_class_caches()
     objects, codes = _list_objects()
     starts = sort_unique(np.fromiter(map(id, objects), np.int64, len(objects)))
     _raise_counts(starts)
