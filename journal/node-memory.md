@@ -85,7 +85,7 @@ added 2 to 4 GB at each of the first three checkpoints, because the pickler's me
 are cleared, and `malloc_trim`, little is added after the first. That one copies 1.5 MB of inherited pages, for attribute names and class metadata. A full
 collection afterwards saved 0.2 MB more, and was not kept.
 
-## Result
+## Result of those changes
 
 | 1,000 nodes | Before the first checkpoint | Peak |
 |---|---|---|
@@ -95,8 +95,50 @@ collection afterwards saved 0.2 MB more, and was not kept.
 No whole week of 1,000 nodes was run. In a week of `multihomed` with 100 nodes (seed 212), a node's private memory was 10.6 MB on day 2 and
 11.2 MB on day 6, and each audit worker that followed the replay grew to 0.3 GB.
 
+## Discarding copied pages
+
+**Problem.** `sensors` has 10,000 nodes and a target of 60 GB, which leaves about 4.5 MB of private pages per node. A terminal
+had 7.1 MB, and 8.7 MB after a checkpoint. Of its 1,750 pages, 545 equalled the supervisor's, and 730 differed in at most four words.
+
+**Design.** An intermediate parent adds 2^29 to the reference count of every object, copies its heap to a memory file, and maps
+that privately in place. A node finds its copied pages in `/proc/self/pagemap`, and discards those that equal the file's but for
+those counts. A code object counts as unchanged too, since only specialization writes to it; its pages are discarded together.
+A write between the comparison and `madvise` would be lost, so the node has no second thread and blocks signals meanwhile.
+
+Private MB of a terminal of `sensors`, seed 3. Each row has the changes above it, and is a single run on a loaded machine.
+
+| Change | Nodes | Before | After |
+|---|---|---|---|
+| One discard, after the start; 2 h of traffic | 500 | 6.5 | 4.7 |
+| Code objects within a page count as unchanged; at the end of 2 d | 500 | 5.4 | 4.9 |
+| Also those that span pages | 500 | | No measurable gain |
+| Periodic discards, before any checkpoint | 2,000 | 4.5 | 3.3 to 3.6 |
+| A discard after each checkpoint | 2,000 | 8.7, without any change | 4.5 |
+| Version tags and `__slotnames__` of classes are set in the parent; after a checkpoint | 250 | 4.3 | 3.9 |
+
+The parent also fills the free blocks of its heap; that was not measured by itself. Page tables take another 0.35 to 0.55 MB, and
+other kernel memory 0.5 MB, chiefly for 700 mappings. Two hours of `constellation`, with and without the template at the same
+time, ended their traffic at 8.1 and 12.2 MB per node, with equal digests.
+
+The template takes 0.65 CPU seconds, and a discard about 7 ms with the faults that follow. Those two hours cost 0.38 instead of 0.31 CPU
+seconds per node, with five or six discards. Intervals therefore triple. Paced nodes gain nothing, because their store's thread always runs.
+
+Rejected on paper: a smaller parent, since the copied pages are those of modules that a node needs; and the kernel's merging of equal
+pages, which needs root and finds only equal ones. We had expected the first discard to free the most. The second does: a node runs
+much code only in its first contact and commit.
+
+### Start-up of 1,000 nodes
+
+The launcher's serial work has no dominant part. For `constellation` on a loaded machine, it was 3.8 s to read the contacts, 2.3 s to
+sample routes, and about 1 s each for imports, the row order, the flows, the actual contacts, the bundle sizes, the contention and the preflight.
+A scan for excess CSV columns, the sort of rows and `Plan.find_links` are now faster. Loading and planning took 17.0 instead of 18.5 CPU seconds
+in one simultaneous pair of runs, and the template takes part of that gain back.
+
 ## What binds
 
-The target is missed. About 8 MB of each node are inherited pages, copied for a reference count; CPython 3.11 cannot make objects
-immortal. `constellation` still grows by about 2 GB a day, chiefly because a node never releases the state of a neighbor. That state has
-counters and estimates on which results depend, so releasing it needs a compact record in each of its components.
+A terminal copies about 500 inherited pages again after each discard, for counts of objects that are spread over the heap.
+Only an allocator that keeps those together would reduce that. `constellation` still grows by about 2 GB a day, chiefly because a node never
+releases the state of a neighbor. That state has counters and estimates on which results depend, so releasing it needs a compact record in
+each of its components.
+
+Two costs still grow with the square of the node count: a pass of the coordinator visits every node, and a route search clears 16 B per node.
