@@ -120,6 +120,9 @@ The parent also fills the free blocks of its heap; that was not measured by itse
 other kernel memory 0.5 MB, chiefly for 700 mappings. Two hours of `constellation`, with and without the template at the same
 time, ended their traffic at 8.1 and 12.2 MB per node, with equal digests.
 
+With 4,000 nodes and 12 h of traffic, a terminal had at most 3.7 MB in samples 8 s apart, or 4.7 MB with the kernel's. That extrapolates to
+about 55 GB for 10,000 nodes, with the relays and the cost tables. No run of that size was made. Its stores would reserve 36 GB of disk.
+
 The template takes 0.65 CPU seconds, and a discard about 7 ms with the faults that follow. Those two hours cost 0.38 instead of 0.31 CPU
 seconds per node, with five or six discards. Intervals therefore triple. Paced nodes gain nothing, because their store's thread always runs.
 

@@ -186,7 +186,8 @@ def _fill_class_caches() -> None:
     """Have each class changed now as its first lookup and its first pickling would change it."""
     classes: list[type] = [object]
     for item in classes:
-        classes += [child for child in type.__subclasses__(item) if child.__base__ is item]
+        children: list[type] = type.__subclasses__(item)
+        classes += [child for child in children if child.__base__ is item]
         if str(vars(item).get("__module__")).startswith("lighttime."):
             copyreg._slotnames(item)  # type: ignore[attr-defined]
     sys._clear_type_cache()  # an eviction would release a name that is not immortal
