@@ -10,7 +10,12 @@ import pytest
 
 import lighttime
 from lighttime.plan.errors import InputError
-from lighttime.replay.paired import Measures, compute_t_quantile, rank_candidates
+from lighttime.replay.paired import (
+    Measures,
+    compute_t_quantile,
+    estimate_difference,
+    rank_candidates,
+)
 from lighttime.tuner.whatif.options_file import read_options
 from tests.support.commands import capture_command
 from tests.support.whatif import DAY_ONE, OPTIONS, build_rover_scenario, compare_inline, make_pass
@@ -122,6 +127,17 @@ def test_ineffective_parts_of_an_option_cause_warnings(tmp_path):
         read_options([{"add_contacts": ["a.csv", "b.csv"]}], build_rover_scenario(), 0)
 
 
+def test_written_option_reads_further_contacts_in_the_original_time_reference(tmp_path):
+    scenario = build_rover_scenario(files={"time_reference": "dss*"})
+    keys = {key: value for key, value in OPTIONS[1].items() if key != "name"}
+    option = lighttime.apply_changes(scenario, "90 min", **keys)
+    lighttime.save_scenario(option, tmp_path)
+    rows = make_pass("dss43", "04:00", "04:30")
+    for item in option, lighttime.load_scenario(tmp_path):
+        contacts = lighttime.apply_changes(item, add_contacts=rows).branch.change.new_contacts
+        assert sorted(contact.start // (60 * 10**9) for contact in contacts) == [179, 180, 239, 240]
+
+
 def test_many_unnamed_products_share_rows_of_equal_chance(tmp_path, monkeypatch):
     monkeypatch.setattr("lighttime.tuner.whatif.output.MAX_UNMERGED_COUNT", 100)
     flow = {"source": "rover", "destination": "earth", "size": 100, "interval": "1 min"}
@@ -225,6 +241,16 @@ def test_chance_rarely_separates_equal_options_and_pairing_finds_a_small_gain():
     assert false_count <= 5
     pair = [Measures(costs[0] + 0.01, latencies), Measures(costs[0], latencies)]
     assert rank_candidates(pair, is_random=True) == {1: (1, None, ""), 0: (2, 1, "cost")}
+
+
+def test_interval_covers_a_mean_difference_that_comes_from_rare_samples():
+    """One option is worse by 1 in 8% of the samples. A plain t interval covers 81% of the time."""
+    random, covered_count = np.random.default_rng(0), 0
+    for _ in range(200):
+        baseline = 1.0 * (random.random(20) < 0.2)
+        difference = estimate_difference(baseline + (random.random(20) < 0.08), baseline, True)
+        covered_count += difference.low <= 0.08 <= difference.high
+    assert covered_count >= 190
 
 
 def test_example_notebook_runs(tmp_path, capsys):

@@ -45,15 +45,21 @@ def compute_t_quantile(level: float, degrees: int) -> float:
 
 
 def estimate_difference(
-    differences: FloatArray, is_random: bool, level: float = SIGNIFICANCE_LEVEL
+    values: FloatArray, baseline: FloatArray, is_random: bool, level: float = SIGNIFICANCE_LEVEL
 ) -> Difference:
-    """Return the mean of `differences`, with the t interval of confidence 1 - `level`."""
+    """Return the mean of `values - baseline`, with the t interval of confidence 1 - `level`.
+
+    Most pairs are equal and a few differ widely, so small samples understate the variance. It
+    therefore includes one further pair that differs by the smaller range of the two arrays.
+    """
+    differences = values - baseline
     mean, count = float(differences.mean()), len(differences)
     counts = int((differences > 0).sum()), int((differences < 0).sum())
     if count == 1:
         bound = None if is_random else mean
         return Difference(mean, bound, bound, *counts)
-    width = compute_t_quantile(level, count - 1) * float(differences.std(ddof=1)) / math.sqrt(count)
+    variance = differences.var(ddof=1) + float(min(np.ptp(values), np.ptp(baseline))) ** 2 / count
+    width = compute_t_quantile(level, count - 1) * math.sqrt(variance / count)
     return Difference(mean, mean - width, mean + width, *counts)
 
 
@@ -62,20 +68,22 @@ def compute_pair_level(candidate_count: int) -> float:
     return SIGNIFICANCE_LEVEL / max(1, math.comb(candidate_count, 2))
 
 
-def _is_reliably_positive(differences: FloatArray, is_random: bool, level: float) -> bool:
+def _is_reliably_higher(
+    values: FloatArray, baseline: FloatArray, is_random: bool, level: float
+) -> bool:
     """Return whether the interval or, because one outlier widens that, the sign test says so."""
-    if not differences.mean() > 0:
+    if not (values - baseline).mean() > 0:
         return False
-    item = estimate_difference(differences, is_random, level)
+    item = estimate_difference(values, baseline, is_random, level)
     return (item.low or 0) > 0 or compute_p_value(item.higher_count, item.lower_count) <= level
 
 
 def _find_advantage(first: Measures, second: Measures, is_random: bool, level: float) -> str:
     """Return "cost" if `first` costs less, "latency" if it is faster by enough, or else ""."""
-    if _is_reliably_positive(second.costs - first.costs, is_random, level):
+    if _is_reliably_higher(second.costs, first.costs, is_random, level):
         return "cost"
     is_faster = first.latencies.mean() < (1 - MIN_LATENCY_GAIN) * second.latencies.mean()
-    is_faster &= _is_reliably_positive(second.latencies - first.latencies, is_random, level)
+    is_faster &= _is_reliably_higher(second.latencies, first.latencies, is_random, level)
     return "latency" if is_faster else ""
 
 

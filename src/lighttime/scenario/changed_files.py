@@ -32,7 +32,7 @@ def _list_contact_remarks(scenario: Scenario, changes: Sequence[Change]) -> Iter
     """Yield how to apply the added contacts of `changes`, and the usable time that they take."""
     plan = scenario.plan
     if names := ", ".join(plan.nodes[node].name for node in scenario.time_reference):
-        yield f"Times hold at {names}, as in the planned contacts: arrivals are in receive time."
+        yield f"Times hold at {names}: arrivals are in receive time."
     else:
         yield "Times are transmit times. A receiver's are later by the light time."
     if scenario.actual:

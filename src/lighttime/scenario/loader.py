@@ -191,14 +191,15 @@ class _ScenarioLoader:
             None if self.epoch % DAY else times.convert_to_datetime(self.epoch).timetuple().tm_yday
         )
 
-    def _read_time_reference(self, nodes: list[Node]) -> NodeMask | None:
-        value = self.table.files.time_reference
+    def _read_time_reference(
+        self, value: list[Any] | str | int | None, key_path: KeyPath, nodes: list[Node]
+    ) -> NodeMask | None:
         if value is None or value == []:
             return None
         try:
             return match_reference_nodes(value if isinstance(value, list) else [value], nodes)
         except InputError as error:
-            self.document.report_problem(("files", "time_reference"), f"time_reference: {error}")
+            self.document.report_problem(key_path, f"{key_path[-1]}: {error}")
             return match_reference_nodes([WILDCARD], nodes)
 
     def _check_contacts(
@@ -371,6 +372,11 @@ class _ScenarioLoader:
             return scenario
         reader = ChangeReader(self.document, self.directory, scenario, time)
         change = reader.read_change(table, key_path, "")
+        reference = self._read_time_reference(
+            table.request_time_reference, (*key_path, "request_time_reference"), scenario.plan.nodes
+        )
+        if reference is not None:
+            scenario = replace(scenario, time_reference=tuple(reference.nonzero()[0].tolist()))
         return scenario if self.problems else apply_option(scenario, change, table.past_seed)
 
     def load_files(self) -> Scenario:
@@ -389,7 +395,9 @@ class _ScenarioLoader:
             self.first_day = self._find_first_day(planned)
             self.problems += check_not_empty(planned)
         nodes = self._read_nodes(planned or build_contact_list([]))
-        self.time_reference = self._read_time_reference(nodes) if nodes else None
+        if nodes:
+            key_path = "files", "time_reference"
+            self.time_reference = self._read_time_reference(files.time_reference, key_path, nodes)
         planned = planned and self._check_contacts(planned, nodes, sets_epoch=sets_epoch)
         if planned and self.time_reference is None:
             self.time_reference = planned.time_reference

@@ -129,6 +129,7 @@ class ChangeTable(msgspec.Struct, kw_only=True):
 class BranchTable(ChangeTable):
     at: PlanTime
     past_seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] | None = None
+    request_time_reference: list[NodeReference] = []
 
 
 class ScenarioTable(msgspec.Struct, kw_only=True):

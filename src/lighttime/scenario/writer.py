@@ -191,6 +191,7 @@ def _format_branch(scenario: Scenario) -> tuple[schema.BranchTable | None, dict[
     table = schema.BranchTable(
         at=branch.time + start,
         past_seed=branch.past_seed,
+        request_time_reference=[scenario.plan.nodes[node].name for node in scenario.time_reference],
         add_contacts=next(iter(files), None),
         settings=list(change.assignments),
         cancel=[shift_table(item, start) for item in change.cancellations],

@@ -26,13 +26,9 @@ def _measure_pass(
     trials: PassTrials, track: Track, kept: list[Case], removed: list[Case], is_random: bool
 ) -> PassResult:
     scenario = trials.inventory.scenario
-    plan, pairs = scenario.plan, [*zip(*map(trials.measure_cases, (kept, removed)), strict=True)]
-    differences = (
-        estimate_difference(
-            np.array([measure(new) - measure(old) for old, new in pairs]), is_random
-        )
-        for measure in _MEASURES
-    )
+    plan, groups = scenario.plan, [*map(trials.measure_cases, (removed, kept))]
+    values = ([np.array([*map(measure, group)]) for group in groups] for measure in _MEASURES)
+    differences = (estimate_difference(new, old, is_random) for new, old in values)
     contacts = [
         PassContact(
             plan.nodes[item.source].name,
