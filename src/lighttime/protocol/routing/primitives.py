@@ -3,6 +3,7 @@
 from typing import Any, Final
 
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic
 
 from lighttime.plan.model import IntArray
@@ -86,3 +87,26 @@ _emit_fence: Any = intrinsic(_define_fence)
 def fence_memory() -> None:
     """Keep the processor from reordering two loads, or two stores, across this call."""
     _emit_fence()
+
+
+def _define_prefetch(typing_context: object, array: Any, index: Any) -> tuple[Any, Any]:
+    def generate_code(context: Any, builder: Any, signature: object, arguments: Any) -> None:
+        data = context.make_array(array)(context, builder, arguments[0]).data
+        utilities: Any = cgutils
+        ir, int32_type = utilities.ir, utilities.int32_t
+        address = builder.bitcast(builder.gep(data, [arguments[1]]), utilities.voidptr_t)
+        options = [int32_type(value) for value in (0, 3, 1)]  # read, all cache levels, data
+        prototype = ir.FunctionType(ir.VoidType(), [address.type, *[int32_type] * len(options)])
+        function = utilities.get_or_insert_function(builder.module, prototype, "llvm.prefetch.p0")
+        builder.call(function, [address, *options])
+
+    return types.void(array, types.int64), generate_code
+
+
+_emit_prefetch: Any = intrinsic(_define_prefetch)
+
+
+@compile_borrowing_kernel
+def prefetch_item(array: IntArray, flat_index: int) -> None:
+    """Start loading an item of a contiguous `array` into the cache. Any index is permitted."""
+    _emit_prefetch(array, flat_index)
