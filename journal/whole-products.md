@@ -58,6 +58,9 @@ The last column is from the tests of the rule's own bug.
 | Spanning routes; the limit on second copies; returning after an outage; firm shares; storage for a starved neighbor | Equal | Kept: each has a test in which data is lost otherwise |
 | Loop damping; presumed failures | Equal | Kept: they bound the hops around a failed node, which these plans do not measure |
 
+Deleting the wait doubled the CPU time of the `mars-relay` orbiters, which this table did not measure. Each class booked its route through the full neighbor
+itself, displaced the others, and made them search again. That last route is now left unbooked unless half of the remaining time is at stake; detours are unchanged.
+
 Eviction was not switched off: opposing files deadlock without it. **The goal of less code than in 0.4.0 is missed.**
 
 ## New seeds

@@ -170,6 +170,17 @@ def test_only_the_class_that_is_full_avoids_a_neighbor(size):
     assert count_allocated(planner.add_bundles(size=size, priority=EXPEDITED)) == {FAST: 1}
 
 
+@pytest.mark.parametrize(("expiry", "is_booked"), [(9000, False), (5000, True)])
+def test_route_through_a_full_neighbor_is_booked_only_with_little_slack(expiry, is_booked):
+    """The neighbor is presumed full until 3600 s."""
+    sample, planner = (create_planner(make_triangle(0)[:2], now=SECOND) for _ in range(2))
+    traffic_class = sample.add_bundles(expiry=expiry * SECOND).holding.traffic_class
+    planner.get_state(FAST).full_classes.add(traffic_class)
+    bundles = planner.add_bundles(5, expiry=expiry * SECOND)
+    assert count_allocated(bundles)[FAST] >= 5
+    assert any(allocation.is_booked for allocation in list_allocations(bundles)) == is_booked
+
+
 def test_route_is_not_reused_through_a_relay_that_cannot_store_the_charge():
     planner = create_planner(storage={"fast": 10_200})
     small, large = planner.add_bundles(size=100), planner.add_bundles(size=10_000)

@@ -393,6 +393,9 @@ class ClassPlan:
         if last_expiry < route.arrival + step:
             capacity = route.measure_capacity(last_expiry)
         size = rest if rest <= capacity + unit // 2 else max(unit, capacity // unit * unit)
+        if size == rest and self._can_await_credit(route, expiry):
+            self._offset = queue.size
+            return
         basis = finder.basis if finder.search is self._router.search else BASIS_SPARE
         allocation = Allocation(route, bundle, expiry, size, basis)
         if self.allocations:
@@ -468,6 +471,15 @@ class ClassPlan:
         self.finder.ready_times[get_node_key(route.next_hop)] = hold_end
         self.finder.basis = BASIS_NEIGHBOR_FULL
         self.valid_until = hold_end
+
+    def _can_await_credit(self, route: Route, expiry: int) -> bool:
+        """Return whether `route` needs no booking: its full neighbor already has the whole queue.
+
+        A booking would displace the other classes that wait for that neighbor, and each of them
+        would search again. It is made only if half of the time until `expiry` is at stake.
+        """
+        remaining_time = min(expiry, self._router.plan_end) - self._now
+        return route.next_hop in self.full_hops and 2 * (route.arrival - self._now) < remaining_time
 
     def _finish_plan(self) -> None:
         queue, allocations = self._queue, self.allocations
