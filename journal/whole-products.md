@@ -58,8 +58,10 @@ The last column is from the tests of the rule's own bug.
 | Spanning routes; the limit on second copies; returning after an outage; firm shares; storage for a starved neighbor | Equal | Kept: each has a test in which data is lost otherwise |
 | Loop damping; presumed failures | Equal | Kept: they bound the hops around a failed node, which these plans do not measure |
 
-Deleting the wait doubled the CPU time of the `mars-relay` orbiters, which this table did not measure. Each class booked its route through the full neighbor
-itself, displaced the others, and made them search again. That last route is now left unbooked unless half of the remaining time is at stake; detours are unchanged.
+Deleting the wait doubled or tripled the CPU time of the `mars-relay` orbiters, which this table did not measure. Each class at a full neighbor booked another route,
+displaced the others, and made them search again. Its last route is now left unbooked unless half of the remaining time is at stake. In plan hours 2 to 3.5, the most affected
+orbiter takes 1.0 CPU s; it took 1.2 with the wait, and 3.5 if only the routes through the full neighbor itself were unbooked. On five `crossing` plans with halved
+stores and three times the load, delivery changes by -1.8% to +4.4%.
 
 Eviction was not switched off: opposing files deadlock without it. **The goal of less code than in 0.4.0 is missed.**
 

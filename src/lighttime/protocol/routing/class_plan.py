@@ -393,7 +393,8 @@ class ClassPlan:
         if last_expiry < route.arrival + step:
             capacity = route.measure_capacity(last_expiry)
         size = rest if rest <= capacity + unit // 2 else max(unit, capacity // unit * unit)
-        if size == rest and self._can_await_credit(route, expiry):
+        can_wait = size == rest and self._can_await_credit(route, expiry)
+        if can_wait and route.next_hop in self.full_hops:  # which already has the whole queue
             self._offset = queue.size
             return
         basis = finder.basis if finder.search is self._router.search else BASIS_SPARE
@@ -408,6 +409,8 @@ class ClassPlan:
         )
         if queue.size < light_size and not self.allocations:
             self.spare_size = light_size - size
+            self.allocations.append(allocation)
+        elif can_wait:
             self.allocations.append(allocation)
         else:
             self._book_allocation(allocation)
@@ -473,13 +476,13 @@ class ClassPlan:
         self.valid_until = hold_end
 
     def _can_await_credit(self, route: Route, expiry: int) -> bool:
-        """Return whether `route` needs no booking: its full neighbor already has the whole queue.
+        """Return whether `route` needs no booking, because it only backs up a full neighbor.
 
         A booking would displace the other classes that wait for that neighbor, and each of them
         would search again. It is made only if half of the time until `expiry` is at stake.
         """
         remaining_time = min(expiry, self._router.plan_end) - self._now
-        return route.next_hop in self.full_hops and 2 * (route.arrival - self._now) < remaining_time
+        return len(self.full_hops) > 0 and 2 * (route.arrival - self._now) < remaining_time
 
     def _finish_plan(self) -> None:
         queue, allocations = self._queue, self.allocations
