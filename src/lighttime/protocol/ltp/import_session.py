@@ -351,7 +351,7 @@ class ImportSession(Timer):
             next_arrival = round_trip.find_reply_deadline(deadline)
             if next_arrival >= NEVER:
                 next_arrival = round_trip.inbound.find_arrival(deadline)
-            if next_arrival >= NEVER:
-                break
+            if next_arrival >= NEVER:  # segments of the last contact may still be in flight
+                return max([deadline, *round_trip.inbound.last_reply_times])
             deadline = next_arrival
         return deadline
