@@ -37,6 +37,7 @@ an overloaded relay plan took 4.9 to 6.4 CPU s instead of 4.0 to 4.8, `products`
 
 - That whole products were worth ten points by themselves. Selection alone gained under one, since the selected products died in the last round trip.
 - That a product may exceed any allocation. A second copy then took reserved airtime, and two feasible plans lost data.
+- That one overload test serves both priorities. Waiting bulk then started the selection among normal products, whose margins held one that fitted until it expired.
 - That the open block is negligible. Without it in the bound, a held product seemed to fit again, and displaced the end of the selected one.
 - That routing rates could take the segment loss of the smallest flow. Reports and clients' bundles are in no flow, so they [would be stranded](bugs/scaled-rates-strand-small-bundles.md).
 

@@ -220,6 +220,10 @@ def test_planned_wait_behind_a_backlog_is_not_a_short_contact(tmp_path):
     run_config = make_run_config(contacts, [flow], payload_mode="virtual", settings=WITHOUT_COPIES)
     run = create_run(tmp_path, run_config)
     assert [finding.advice.title for finding in list_findings(run, 3)] == ["Segment loss on a->b"]
+    run = create_run(tmp_path / "copies", make_run_config(contacts, [flow], payload_mode="virtual"))
+    titles = [finding.advice.title for finding in list_findings(run, 3)]
+    assert titles[0] == "Segment loss on a->b"
+    assert not any("contact" in title.lower() for title in titles)
 
 
 def test_overflow_far_below_the_budget_names_the_reserve(tmp_path):

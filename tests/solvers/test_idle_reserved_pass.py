@@ -1,7 +1,5 @@
 """Reservations must not leave a pass idle while the bundles that it could carry become late."""
 
-import pytest
-
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -26,6 +24,5 @@ def count_late_bundles(planner):
     return audit_ledgers(run_config, run_in_process(run_config)).late_count
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/reservations-idle-a-short-pass.md")
 def test_default_planner_is_not_later_than_none():
     assert count_late_bundles("auto") <= count_late_bundles("none")

@@ -1,5 +1,6 @@
 """Reserves a path for each submission of a sparse forecast (journal/reservations.md)."""
 
+import math
 from collections import Counter, defaultdict
 from dataclasses import replace
 from itertools import pairwise
@@ -34,6 +35,8 @@ _MARGINS: Final = (
     Margins(False, False, 1e-2, False),
 )
 _SPANNING_MARGINS: Final = Margins(False, False, 1e-2, needs_one_window=False)
+# For a submission whose paths with time for repairs are all late. That fallback is not reserved.
+_NO_REPAIR_MARGINS: Final = Margins(False, False, math.inf)
 _CHEAPEST_MARGINS: Final = Margins(needs_prompt_report=False)
 
 _Paths = dict[Submission, list[Transfer]]
@@ -88,16 +91,20 @@ def build_reservation_table(
             break
     if not best or not best[1]:
         return None
-    if late_count := planner.count_late(best[1]):
+    if planner.count_late(best[1]):
         # One window per hop is not worth a deadline if the cheapest routes fit in several.
         resources = Resources(plan, settings, search.windows)
         margins = _CHEAPEST_MARGINS._replace(needs_one_window=False)
         if len(planner.reserve_paths(resources, submissions, margins)) == len(submissions):
             return {}
-        resources = Resources(plan, settings, search.windows)
-        paths = planner.reserve_paths(resources, submissions, None, may_span=True)
-        if paths.keys() >= best[1].keys() and planner.count_late(paths) < late_count:
-            best = resources, paths
+    for may_omit_repairs in (False, True):
+        if late_count := planner.count_late(best[1]):
+            resources = Resources(plan, settings, search.windows)
+            paths = planner.reserve_paths(
+                resources, submissions, None, may_span=True, may_omit_repairs=may_omit_repairs
+            )
+            if paths.keys() >= best[1].keys() and planner.count_late(paths) < late_count:
+                best = resources, paths
     _reserve_spanning_paths(*best, submissions)
     if len(best[1]) < len(submissions):
         # Unreserved submissions are sent after reserved ones, even if only the airtime margin
@@ -183,11 +190,13 @@ class _Planner:
         submissions: list[Submission],
         cheapest_margins: Margins | None,
         may_span: bool = False,
+        may_omit_repairs: bool = False,
     ) -> _Paths:
         """Return the paths of those of `submissions` that fit, reserved in their order.
 
         With `cheapest_margins`, only the cheapest routes count, and the first failure ends it.
         With `may_span`, a hop takes several windows if only that meets the due time.
+        With `may_omit_repairs`, only the first transmission must meet it, if nothing else does.
         """
         stores = resources.stores
         # A refusal is final, so earlier paths must leave space for each submission at its source.
@@ -197,7 +206,7 @@ class _Planner:
         for count, item in enumerate(submissions, 1):
             stores[item.source].add_charge(item.time, item.time + 1, -item.charge)
             if cheapest_margins is None:
-                path = self._find_path(resources, item, may_span)
+                path = self._find_path(resources, item, may_span, may_omit_repairs)
             else:
                 path = resources.find_path(item, cheapest_margins, self.cheapest_routes[item])
             if path:
@@ -208,7 +217,7 @@ class _Planner:
         return paths
 
     def _find_path(
-        self, resources: Resources, submission: Submission, may_span: bool
+        self, resources: Resources, submission: Submission, may_span: bool, may_omit_repairs: bool
     ) -> list[Transfer]:
         late_path: list[Transfer] = []  # with the strictest margins, if none meets the due time
         for margins in (*_MARGINS, _SPANNING_MARGINS) if may_span else _MARGINS:
@@ -216,6 +225,10 @@ class _Planner:
             if path and path[-1].arrival <= self.due_times[submission]:
                 return path
             late_path = late_path or path
+        if late_path and may_omit_repairs:
+            path = resources.find_path(submission, _NO_REPAIR_MARGINS, None)
+            if path and path[-1].arrival <= self.due_times[submission]:
+                return path
         return late_path
 
 
