@@ -10,9 +10,17 @@ import pytest
 
 import lighttime
 from lighttime.plan.errors import InputError
-from lighttime.replay.paired import Measures, compute_t_quantile, rank_candidates
+from lighttime.replay.paired import (
+    Measures,
+    compute_t_quantile,
+    estimate_difference,
+    rank_candidates,
+)
+from lighttime.tuner.whatif.options_file import read_options
 from tests.support.commands import capture_command
 from tests.support.whatif import DAY_ONE, OPTIONS, build_rover_scenario, compare_inline, make_pass
+
+NODE_NAMES = ("dss14", "dss43", "earth")
 
 
 @pytest.fixture(scope="module")
@@ -80,6 +88,72 @@ def test_repeated_command_reuses_its_replays(result, tmp_path):
         option.rank for option in compare_inline(scenario, options, tmp_path, seed_count=1).options
     ] == [1, 1]
     assert compare_inline(scenario, options, tmp_path, seed_count=2).replay_count == 2
+
+
+@pytest.mark.parametrize("error_model", [{}, {"lost": 1e-9}])
+@pytest.mark.parametrize("log_end", ["02:10", "02:00"])
+def test_end_of_an_actual_contacts_log_is_no_outage(tmp_path, error_model, log_end):
+    """All three passes before 05:00 are needed, and the log ends in or before the second."""
+    ground = {"start": f"{DAY_ONE}00:00:00Z", "end": f"{DAY_ONE}{log_end}:00Z", "delay": "10 ms"}
+    log = make_pass("dss14", "01:00", "01:30")
+    log += make_pass("dss14", "02:00", log_end) if log_end > "02:00" else []
+    log += [
+        {"source": source, "destination": destination, "rate": "1 Gbit/s", "loss": 0.0, **ground}
+        for source, destination in (("dss14", "earth"), ("earth", "dss14"))
+    ]
+    scenario = build_rover_scenario(actual_contacts=log, error_model=error_model)
+    result = compare_inline(scenario, [{}], tmp_path, at=f"{DAY_ONE}{log_end}:00Z", seed_count=2)
+    assert result.products["on_time_probability"].min() == 1
+    assert any("the samples follow the plan" in text for text in result.summary.warnings)
+
+    if log_end == "02:10":  # the ground link fails 10 minutes before the log ends
+        log[-2]["end"] = f"{DAY_ONE}02:00:00Z"
+        scenario = build_rover_scenario(actual_contacts=log, error_model=error_model)
+        result = compare_inline(scenario, [{}], tmp_path, at="130 min", seed_count=1)
+        assert result.options[0].samples[0].undelivered_count == 6
+        assert "dss14->earth" in result.summary.warnings[-1]
+
+
+def test_ineffective_parts_of_an_option_cause_warnings(tmp_path):
+    nodes = [{"name": "rover", "antennas": 1}, *({"name": name} for name in NODE_NAMES)]
+    option = {
+        "add_contacts": make_pass("dss43", "03:10", "03:20")[:1],
+        "products": [{"flow": "images", "priority": "expedited"}],
+    }
+    _, warnings = read_options([option], build_rover_scenario(nodes=nodes), 5400 * 10**9)
+    expected = "only one direction of rover->dss43", "antenna conflict", "skips 2 products"
+    assert all(part in text for part, text in zip(expected, warnings, strict=True))
+    with pytest.raises(InputError, match=r"add_contacts: invalid value \['a.csv', 'b.csv'\]"):
+        read_options([{"add_contacts": ["a.csv", "b.csv"]}], build_rover_scenario(), 0)
+
+
+def test_written_option_reads_further_contacts_in_the_original_time_reference(tmp_path):
+    scenario = build_rover_scenario(files={"time_reference": "dss*"})
+    keys = {key: value for key, value in OPTIONS[1].items() if key != "name"}
+    option = lighttime.apply_changes(scenario, "90 min", **keys)
+    lighttime.save_scenario(option, tmp_path)
+    rows = make_pass("dss43", "04:00", "04:30")
+    for item in option, lighttime.load_scenario(tmp_path):
+        contacts = lighttime.apply_changes(item, add_contacts=rows).branch.change.new_contacts
+        assert sorted(contact.start // (60 * 10**9) for contact in contacts) == [179, 180, 239, 240]
+
+
+def test_many_unnamed_products_share_rows_of_equal_chance(tmp_path, monkeypatch):
+    monkeypatch.setattr("lighttime.tuner.whatif.output.MAX_UNMERGED_COUNT", 100)
+    flow = {"source": "rover", "destination": "earth", "size": 100, "interval": "1 min"}
+    flows = [flow | {"name": "telemetry", "deadline": "20 min"}, flow | {"name": "logs"}]
+    result = compare_inline(build_rover_scenario(flows=flows), OPTIONS[:2], tmp_path, seed_count=2)
+    merged = pl.read_csv(tmp_path / "products.csv")
+    assert len(merged) < len(result.products) / 10
+    assert merged["name"].drop_nulls().equals(result.products["name"].drop_nulls())
+    offsets = np.append(0, merged["count"].cum_sum())
+    assert offsets[-1] == len(result.products)
+    for row, offset in zip(merged.iter_rows(named=True), offsets, strict=False):
+        products = result.products.slice(offset, row["count"])
+        assert products["sequence"][0] == row["sequence"]
+        for name in ("option", "flow", "on_time_probability"):
+            assert set(products[name]) == {row[name]}
+        assert row["margin_p5_s"] == pytest.approx(products["margin_p5_s"].min(), abs=0.001)
 
 
 def test_any_setting_can_change_at_time_zero(tmp_path):
@@ -167,6 +241,16 @@ def test_chance_rarely_separates_equal_options_and_pairing_finds_a_small_gain():
     assert false_count <= 5
     pair = [Measures(costs[0] + 0.01, latencies), Measures(costs[0], latencies)]
     assert rank_candidates(pair, is_random=True) == {1: (1, None, ""), 0: (2, 1, "cost")}
+
+
+def test_interval_covers_a_mean_difference_that_comes_from_rare_samples():
+    """One option is worse by 1 in 8% of the samples. A plain t interval covers 81% of the time."""
+    random, covered_count = np.random.default_rng(0), 0
+    for _ in range(200):
+        baseline = 1.0 * (random.random(20) < 0.2)
+        difference = estimate_difference(baseline + (random.random(20) < 0.08), baseline, True)
+        covered_count += difference.low <= 0.08 <= difference.high
+    assert covered_count >= 190
 
 
 def test_example_notebook_runs(tmp_path, capsys):

@@ -11,7 +11,7 @@ import time
 from contextlib import suppress
 from typing import Final
 
-from lighttime.emulator import payload_kernel, payload_mover
+from lighttime.emulator import heap_template, payload_kernel, payload_mover
 from lighttime.emulator.application import ApplicationPort
 from lighttime.emulator.capture.recorder import capture_node, sync_captures
 from lighttime.emulator.checkpoints import Checkpoints
@@ -43,7 +43,8 @@ from lighttime.emulator.recomputation import (
     recover_store,
     replay_frame_log,
 )
-from lighttime.emulator.sync import dispatch, scheduler, wakeup
+from lighttime.emulator.sync import dispatch, receive_kernel, scheduler, wakeup
+from lighttime.emulator.sync.atomics import get_entry_point
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.tcpcl.service import TcpclService, open_listeners
 from lighttime.emulator.unpaced_loop import UnpacedLoop
@@ -71,6 +72,14 @@ def warm_up() -> None:
     wakeup.warm_up()
     dispatch.warm_up()
     scheduler.warm_up()
+    receive_kernel.warm_up()
+    for kernel in (
+        dispatch.wait_for_dispatch,
+        wakeup.submit_report,
+        wakeup.wait_for_wake,
+        receive_kernel.read_ready_sockets,
+    ):
+        get_entry_point(kernel)
     record_index.warm_up()
     payload_kernel.warm_up()
     get_pad()
@@ -237,6 +246,7 @@ def _run_unpaced(
         sync.node.payloads.start_mover(context.runtime_directory, context.node)
     sync.join_host()
     loop = UnpacedLoop(context, sync, status, checkpoints)
+    heap_template.discard_unchanged_pages()
     _run_incarnations(context, sync, loop)
     _record_reconnections(context, sync.node)
     if not context.status[STATUS_WALL_ORIGIN]:

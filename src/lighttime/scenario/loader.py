@@ -19,7 +19,13 @@ from lighttime.plan.settings_file import apply_settings_table, load_settings
 from lighttime.plan.toml_file import read_toml
 from lighttime.plan.units import describe_duration, format_duration, parse_duration
 from lighttime.scenario import schema
-from lighttime.scenario.change_files import ChangeReader, apply_option
+from lighttime.scenario.change_files import (
+    ChangeReader,
+    apply_option,
+    list_new_contacts,
+    read_contact_list,
+)
+from lighttime.scenario.change_types import NewContact
 from lighttime.scenario.contact_checks import (
     check_link_types,
     check_not_empty,
@@ -185,14 +191,15 @@ class _ScenarioLoader:
             None if self.epoch % DAY else times.convert_to_datetime(self.epoch).timetuple().tm_yday
         )
 
-    def _read_time_reference(self, nodes: list[Node]) -> NodeMask | None:
-        value = self.table.files.time_reference
+    def _read_time_reference(
+        self, value: list[Any] | str | int | None, key_path: KeyPath, nodes: list[Node]
+    ) -> NodeMask | None:
         if value is None or value == []:
             return None
         try:
             return match_reference_nodes(value if isinstance(value, list) else [value], nodes)
         except InputError as error:
-            self.document.report_problem(("files", "time_reference"), f"time_reference: {error}")
+            self.document.report_problem(key_path, f"{key_path[-1]}: {error}")
             return match_reference_nodes([WILDCARD], nodes)
 
     def _check_contacts(
@@ -341,6 +348,17 @@ class _ScenarioLoader:
         self.warnings += [f"{actual.path}: {warning}" for warning in warnings]
         return table
 
+    def _add_candidates(self, scenario: Scenario) -> Scenario:
+        def read_candidates(path: Path) -> list[NewContact]:
+            contacts = read_contact_list(path, scenario)
+            self.warnings += contacts.warnings
+            return list_new_contacts(contacts, scenario.plan)
+
+        rows = self._read_file(self.table.files.candidate_passes, read_candidates) or ()
+        future = (row._replace(start=max(0, row.start)) for row in rows)
+        contacts = tuple(row for row in future if row.start < row.end)
+        return replace(scenario, candidate_contacts=contacts)
+
     def _apply_branch(self, scenario: Scenario) -> Scenario:
         key_path, item = ("branch",), self.table.branch
         if item is None or self.problems:
@@ -354,6 +372,11 @@ class _ScenarioLoader:
             return scenario
         reader = ChangeReader(self.document, self.directory, scenario, time)
         change = reader.read_change(table, key_path, "")
+        reference = self._read_time_reference(
+            table.request_time_reference, (*key_path, "request_time_reference"), scenario.plan.nodes
+        )
+        if reference is not None:
+            scenario = replace(scenario, time_reference=tuple(reference.nonzero()[0].tolist()))
         return scenario if self.problems else apply_option(scenario, change, table.past_seed)
 
     def load_files(self) -> Scenario:
@@ -372,7 +395,9 @@ class _ScenarioLoader:
             self.first_day = self._find_first_day(planned)
             self.problems += check_not_empty(planned)
         nodes = self._read_nodes(planned or build_contact_list([]))
-        self.time_reference = self._read_time_reference(nodes) if nodes else None
+        if nodes:
+            key_path = "files", "time_reference"
+            self.time_reference = self._read_time_reference(files.time_reference, key_path, nodes)
         planned = planned and self._check_contacts(planned, nodes, sets_epoch=sets_epoch)
         if planned and self.time_reference is None:
             self.time_reference = planned.time_reference
@@ -427,7 +452,7 @@ class _ScenarioLoader:
             first_day=self.first_day,
         )
         scenario = reduce_to_usable_time(scenario, self.table.acquisition_time)
-        scenario = self._apply_branch(shift_scenario(scenario, start))
+        scenario = self._apply_branch(self._add_candidates(shift_scenario(scenario, start)))
         self.warnings += [f"{planned.path}: {text}" for text in list_loss_warnings(scenario.plan)]
         return replace(scenario, warnings=group_messages(self.warnings))
 

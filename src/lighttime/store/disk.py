@@ -277,6 +277,10 @@ class DiskStore:
     def free_extent(self, position: int, size: int) -> None:
         self._payloads.free_extent(position, size)
 
+    def stop_writer_thread(self) -> None:
+        if self._is_open and self._identity is None:
+            self._writer.stop_thread()
+
     def trim_free_extents(self) -> None:
         if self._is_open:
             self._payloads.trim_free_extents()
