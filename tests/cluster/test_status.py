@@ -73,6 +73,12 @@ def node_locks(hosts):
         yield
 
 
+@pytest.fixture
+def no_supervisors(monkeypatch):
+    """A stop reopens the hosts. Their supervisors would fail for lack of input, at any poll."""
+    monkeypatch.setattr(LocalHost, "restart_supervisor", Mock())
+
+
 @pytest.mark.parametrize("has_launcher", [False, True])
 def test_run_is_stalled_once_no_host_makes_progress(tmp_path, hosts, has_launcher):
     for host, expected_state in zip(hosts, ["running", "stalled"], strict=True):
@@ -204,6 +210,7 @@ def test_ledgers_are_collected_once_if_the_nodes_closed_during_a_stall(
     assert [node.pid for node in read_manifest(tmp_path).closed_nodes] == [1000, 1001]
 
 
+@pytest.mark.usefixtures("no_supervisors")
 def test_stop_waits_for_a_node_that_is_being_recomputed(tmp_path, hosts, monkeypatch):
     monkeypatch.setattr(monitor, "CLOSE_TIMEOUT_S", 50)
     clock = Mock(monotonic=lambda: 100.0 + 10 * on_status.call_count)
@@ -228,6 +235,7 @@ def test_stop_waits_for_a_node_that_is_being_recomputed(tmp_path, hosts, monkeyp
 
 
 @pytest.mark.parametrize("column", [context.STATUS_STEP_COUNT, context.STATUS_PLAN_TIME])
+@pytest.mark.usefixtures("no_supervisors")
 def test_stop_ends_although_a_node_restarts_repeatedly(tmp_path, hosts, monkeypatch, column):
     monkeypatch.setattr(monitor, "CLOSE_TIMEOUT_S", 50)
     monkeypatch.setattr(monitor, "time", Mock(monotonic=lambda: 10.0 * on_status.call_count))
@@ -252,6 +260,7 @@ def test_stop_ends_although_a_node_restarts_repeatedly(tmp_path, hosts, monkeypa
     assert on_status.call_count == 16
 
 
+@pytest.mark.usefixtures("no_supervisors")
 def test_stop_ends_although_a_node_never_closes(tmp_path, hosts, monkeypatch):
     monkeypatch.setattr(monitor, "CLOSE_TIMEOUT_S", 0)
     write_record(tmp_path / MANIFEST_NAME, MANIFEST)
