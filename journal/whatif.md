@@ -56,6 +56,30 @@ sign test can decide too. Five options have ten pairs; at 5% each, equal options
 the level is divided by the number of pairs. A rank is 1 more than the worst rank that beats it. Counting
 the winners instead gives equal ranks to two options of which one beats the other.
 
+Paired costs are equal in most samples and differ widely in a few, so a plain t interval is too narrow. The
+variance therefore includes one further pair that differs by the smaller of the two options' ranges. The table has
+the share of resampled sets in which all ten 95% intervals of five options cover the mean of all 100 or 80 samples.
+Both plans are Mars relay weeks; the rule was chosen on the first.
+
+| Variance of the differences | Plan 1, 5 samples | 20 samples | Plan 2, 5 samples | 20 samples |
+|---|---|---|---|---|
+| Alone | 36% | 52% | 34% | 76% |
+| Plus both options' variances over the sample count | 94% | 88% | | |
+| Plus the smaller squared range over the sample count (chosen) | 97% | 95% | 88% | 94% |
+
+## Logs, chained commands and large tables
+
+An operator's `actual_contacts` end at the present. Read as outages in progress, their ends left every ground
+link down for the rest of the plan: 53 of 140 products were missed instead of 0. An outage without a recorded end
+now continues only if it was visible at its receiver before the branch and before the log's end.
+
+An option's files have transmit times, so a further command read Earth-received candidates one light time late.
+Writing receive times would change the rounding of the contacts, so `[branch]` records the reference instead.
+
+A row per product made `products.csv` 326 MB for the Halcyon week. One row per periodic flow would hide which
+submissions are at risk. Merging consecutive ones of equal chance keeps every chance: one day has 18 rows
+for two options, instead of 193,836.
+
 ## Cost
 
 CPU seconds per trial of the Halcyon week, compiled, on a loaded machine, single runs:
@@ -74,6 +98,5 @@ branch can go below that.
 
 After the trials, the 678,000 products of 100 samples took 7.7 s to evaluate and write on one core. Costs
 from the missed rows alone, and threads over samples and files, made that 2.9 to 3.9 s at a load average of 45.
-`products.csv` has 326 MB there.
 
 The example notebook found a fault of the default planner: `bugs/reservations-idle-a-short-pass.md`.

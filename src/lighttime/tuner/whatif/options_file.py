@@ -46,8 +46,8 @@ def _check_name(name: str, used_names: set[str]) -> str:
     """Return why `name` cannot name an option, or ""."""
     if not (_NAME.fullmatch(name) and name.isprintable() and len(name.encode()) <= _MAX_NAME_SIZE):
         return (
-            f"{name!r} cannot name a directory; use at most {_MAX_NAME_SIZE} bytes, no slash, and "
-            "no leading dot or outer space"
+            f"{name!r} cannot name a directory; use 1 to {_MAX_NAME_SIZE} bytes, without a slash, "
+            "leading dot, outer space, no-break space or unprintable character"
         )
     return f"duplicate option name {name!r}" if name.casefold() in used_names else ""
 
