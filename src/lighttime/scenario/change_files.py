@@ -104,7 +104,7 @@ def list_new_contacts(contacts: ContactList, plan: Plan) -> list[NewContact]:
 
 
 def _describe_added_contacts(base: Plan, changed: Plan, contacts: list[NewContact]) -> list[str]:
-    """Return warnings of `contacts`, which turn `base` into `changed`."""
+    """Return warnings of `contacts`. `changed` has them if a node of `base` has `antennas`."""
     hops = dict.fromkeys((item.source, item.destination) for item in contacts)
     warnings = [
         f"only one direction of {base.format_hop(*hop)} is listed; the other one is not added"
@@ -222,11 +222,10 @@ class ChangeReader:
             new_contacts=tuple(new_contacts),
         )
         changed = self._scenario
-        if table.faults or new_contacts:
+        if table.faults or (new_contacts and any(node.antennas for node in changed.plan.nodes)):
             changed = branch_scenario(self._scenario, change)
-            location = self._document.locate((*key_path, "add_contacts"))
-            texts = _describe_added_contacts(self._scenario.plan, changed.plan, new_contacts)
-            self.warnings += (f"{location}: {text}" for text in texts)
+        for text in _describe_added_contacts(self._scenario.plan, changed.plan, new_contacts):
+            self.warnings.append(f"{self._document.locate((*key_path, 'add_contacts'))}: {text}")
         for fault, path in self._read_tables(table.faults, FaultTable, (*key_path, "faults")):
             with self._report_errors(path):
                 resolve_fault(changed, fault, self._time)
