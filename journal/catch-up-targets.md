@@ -34,7 +34,7 @@ other replica is lost before the next commits.
 - Each `resume` that plans an epoch reads every replica's active log segment twice, and the daemons do so again. One reading of nine
   Halcyon replicas with 2,835 frames took 22 to 37 ms of CPU time. A first start reads nothing.
 - Files that are restored under running nodes pass no such comparison, because no daemon restarts. If a node catches up and
-  another one's mirror is then lost, only clients witness the rollback.
+  another one's mirror is then lost, only clients witness the rollback. That is an [open bug](bugs/restore-without-disk-check.md).
 
 ## A wrong guess
 

@@ -54,7 +54,8 @@ The model check (`verification/replica_model.py`) and independent testers found 
 - An attached launcher vouched for restarted voters as `resume` does. One that had been cut off could thereby revive a superseded epoch.
 - The directory's record was taken as proof that a clock had not started. But two daemons agree on the start without it, and one of them can
   then be restored. The directory does know that all hosts had the epoch, so the epoch now counts as started unless a host with a replica still
-  has it. A narrower condition, that some host shows an older epoch, missed an omitted host.
+  has it. A narrower condition, that some host shows an older epoch, missed an omitted host. Without mirrors, one host can have every
+  replica, and its disk could then not return after a `resume` without it. A majority of voters that still have the epoch therefore rules the start out too.
 - An interrupted deployment was completed on any empty hosts. With two of three erased and the third cut off, that forked the run.
 - A restarted daemon trusted its disk if its supervisor was still alive. A backup can be copied over the files meanwhile.
 - An omitted host voted, but nobody read its mirrors or watermarks, so a restored store continued beside a live witness of its rollback.

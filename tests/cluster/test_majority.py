@@ -1,6 +1,8 @@
 """`resume` and restarted daemons of paced runs, with and without a majority of voters."""
 
+import os
 import shutil
+import signal
 from unittest.mock import patch
 
 import msgspec
@@ -20,9 +22,16 @@ from lighttime.emulator.context import PHASE_STARTING
 from lighttime.plan.errors import InputError
 from lighttime.transport.blocking import BlockingConnection, open_connection
 from lighttime.transport.cluster_key import read_key
-from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
+from tests.support.cluster import (
+    find_local_hosts,
+    kill_process,
+    read_summary,
+    wait_for_status,
+    wait_until,
+)
 from tests.support.commands import capture_command
 from tests.support.paced_cluster import Cluster, is_rejoined
+from tests.support.restores import restore_files
 
 FULL_VOTER_DISK = """
 import errno, os, sys
@@ -214,6 +223,57 @@ def test_restored_host_fails_the_run_if_a_mirror_is_empty(cluster):
     assert "host a has an old disk" in wait_for_status(cluster.run_directory, "failed").failure
     cluster.move_run("abcde", "--force")
     assert "evidence.forced" in cluster.testbed.run_command("stop", "run", expected_status=1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/restore-without-disk-check.md"
+)
+def test_host_restored_under_its_daemon_is_still_old_after_a_partial_catch_up(cluster):
+    cluster.start_run("abc")
+    backup = cluster.copy_disk("a", "backup")
+    with Client(cluster.run_directory) as client:
+        for source, destination in 3 * [("rover", "earth"), ("earth", "rover")]:
+            client.submit(source, destination, b"late")
+    cluster.launcher.kill()
+    cluster.daemons["b"].cut_power()
+    (host,) = find_local_hosts(cluster.daemons["a"].directory)
+    supervisor_pid = host.state.supervisor_lock.get_holder()
+    os.kill(supervisor_pid, signal.SIGSTOP)
+    try:
+        pids = [node.pid for node in host.get_status().nodes]
+        for pid in pids:
+            kill_process(pid)
+        restore_files(backup, cluster.daemons["a"].directory, "replaced")
+    finally:
+        os.kill(supervisor_pid, signal.SIGKILL)
+
+    def has_earth_caught_up():
+        earth = host.get_status().nodes[1]
+        return earth.pid not in pids and earth.phase > PHASE_STARTING
+
+    wait_until(has_earth_caught_up, "earth has caught up")
+    hosts_file = read_hosts_file(cluster.write_hosts_file("ac"))
+    manifest = read_manifest(cluster.run_directory)
+    with pytest.raises(InputError, match="host a has an old disk"):
+        epoch_change.renew_epoch(cluster.run_directory, manifest, hosts_file)
+
+
+@pytest.mark.parametrize("host_names", ["ab", "abc"])
+def test_unmirrored_disk_can_return_after_a_resume_without_it(cluster, tmp_path, host_names):
+    """Host a has all stores, so only the other voters know that epoch 1 has not started."""
+    cluster.testbed.expected_exception += "|is empty and it has no mirror"
+    cluster.has_mirrors = False
+    cluster.start_run(host_names)
+    cluster.launcher.kill()
+    cluster.daemons["a"].cut_power()
+    disk = cluster.daemons["a"].directory.rename(tmp_path / "unmounted")
+    cluster.start_daemons("a")
+    assert "is empty and it has no mirror" in cluster.start_resume(host_names).wait_for_exit(1)
+    cluster.replace_disk("a", disk)
+    cluster.begin_epoch(host_names)
+    assert read_manifest(cluster.run_directory).layout.required_epoch == 0
+    wait_for_status(cluster.run_directory, "running")
+    cluster.check_bundles()
 
 
 def test_rebooted_host_continues_without_a_lost_mirror(cluster):

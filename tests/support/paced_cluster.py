@@ -23,6 +23,7 @@ class Cluster:
         self.daemons = {}
         self.launcher = None
         self.names = set()
+        self.has_mirrors = True
 
     def start_daemons(self, *names):
         for name in names:
@@ -36,6 +37,7 @@ class Cluster:
         """
         path = self.testbed.write_hosts_file([self.daemons[name] for name in names])
         text = path.read_text().replace("weight = 1\n", "")
+        text = text if self.has_mirrors else f"mirror = false\n{text}"
         path.write_text(text.replace('name = "v"', 'name = "v"\nvoter_only = true'))
         return path
 

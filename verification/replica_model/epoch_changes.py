@@ -164,8 +164,9 @@ class EpochChange:
 
         def plan_layout() -> Layout:
             inventories = [machine.disk.get_inventory() for machine in self._reach_hosts()]
+            may_have_started = is_deployed and survey.may_lack_start(inventories)
             epoch = epochs.find_required_epoch(
-                layout, survey.record.has_started, inventories, is_deployed
+                layout, survey.record.has_started, inventories, may_have_started
             )
             is_forced = self._is_forced and (
                 needs_force or epochs.lacks_current_replica(layout, inventories, epoch)

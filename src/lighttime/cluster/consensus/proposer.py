@@ -24,6 +24,7 @@ from lighttime.cluster.consensus.voter import (
     has_promised,
     merge_states,
 )
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import HostEntry
 
 ResultT = TypeVar("ResultT")
@@ -70,6 +71,16 @@ class Survey:
         """
         is_complete = self.has_reached_hosts(self.record.layout.hosts)
         return is_complete and self.record.has_majority(self.counted_names | names)
+
+    def may_lack_start(self, inventories: list[HostInventory]) -> bool:
+        """Return whether a majority can have started the clock without `record` showing it.
+
+        It cannot if another majority has answered from disks that do not predate the epoch.
+        """
+        layout = self.record.layout
+        names = {item.name for item in inventories if item.epoch == layout.epoch}
+        names.add(layout.directory.get_voter_name())
+        return not self.record.has_majority(names & {vote.name for vote in self.votes.values()})
 
     def has_forced_record(self) -> bool:
         return any(vote.state.record.layout.is_forced for vote in self.votes.values())

@@ -255,7 +255,9 @@ class _Attempt:
         if is_unagreed(layout):
             return derive_required_epoch(self._run_directory, manifest, inventories)
         has_started = survey.record.has_started if survey else manifest.served_epoch == layout.epoch
-        return find_required_epoch(layout, has_started, inventories, self._is_deployed())
+        may_lack_start = survey is None or survey.may_lack_start(inventories)
+        may_have_started = may_lack_start and self._is_deployed()
+        return find_required_epoch(layout, has_started, inventories, may_have_started)
 
     def _is_deployed(self) -> bool:
         """Return whether the directory that began the epoch has seen all hosts install it."""

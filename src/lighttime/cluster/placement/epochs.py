@@ -41,12 +41,15 @@ def _is_newest_epoch_confirmed(inventories: list[HostInventory]) -> bool:
 
 
 def find_required_epoch(
-    layout: Layout, has_started: bool, inventories: list[HostInventory], is_deployed: bool = False
+    layout: Layout,
+    has_started: bool,
+    inventories: list[HostInventory],
+    may_have_started: bool = False,
 ) -> int:
     """Return the last epoch whose clock may have started, given the epoch record of `layout`.
 
-    A host's own record precedes the agreement, and is the only one on a single machine. The run
-    directory that began the epoch can miss the agreement, but knows whether it `is_deployed`.
+    A host's own record precedes the agreement, and is the only one on a single machine.
+    `may_have_started` says that the epoch was deployed, and that the record may lack the agreement.
     The start is then ruled out only if a host with a replica still has the epoch's assignment.
     """
     names = set(map(layout.get_host_name, layout.list_replica_hosts()))
@@ -54,7 +57,7 @@ def find_required_epoch(
     has_started = (
         has_started
         or any(item.served_epoch >= layout.epoch for item in inventories)
-        or (is_deployed and not is_installed)
+        or (may_have_started and not is_installed)
     )
     return layout.epoch if has_started and layout.speed is not None else layout.required_epoch
 

@@ -1,0 +1,12 @@
+# A restore under a running daemon erases its own evidence
+
+- **Status:** Open.
+- **Symptom:** Host a has rover and earth, whose mirrors are on b and c. Host b is lost. The nodes of a are dead, its daemon is not,
+  and a backup is copied over its files. Earth restarts and catches up from c. `resume` without b then continues rover from the backup:
+  its three later bundles are missing, and the audit passes. If the daemon restarts too, `resume` refuses with "host a has an old disk".
+- **Cause:** `check_disk` runs when a daemon confirms an epoch, which it does once. Nothing records catch-up targets before a later
+  catch-up. A node that runs during the restore is safe, because it rewrites its store or raises its watermarks.
+- **Rejected:** Repeating `check_disk` before each start of a supervisor. A supervisor that outlives the restore restarts nodes by itself,
+  and each killed supervisor would wait for all peers.
+- **Possible fix:** A replica that lacks a confirmed frame makes its daemon run `check_disk`, and catches up only afterwards.
+- **Test:** `tests/cluster/test_majority.py`, `test_host_restored_under_its_daemon_is_still_old_after_a_partial_catch_up` (expected failure).
