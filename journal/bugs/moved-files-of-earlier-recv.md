@@ -13,5 +13,5 @@
   (`hosts6-recv-repeats-edited-file`, by an independent tester). A saved file that is truncated and deleted looks like
   an incomplete one after `chmod`, so no size is safe. `recv` refuses again, and says that the file may be incomplete.
 - **Cost:** The user must delete or move the copies, also after a hard-link backup or `chmod -R`.
-- **Test:** `test_moved_file_of_an_earlier_release_is_not_repeated`,
-  `test_acknowledged_file_of_an_earlier_release_needs_no_decision`.
+- **Removed:** The staged files of those releases are [now ignored](../migrations.md#costs). The rule remains for file systems without the rename flag.
+- **Test:** `test_linked_file_that_was_moved_and_edited_is_not_repeated`, `test_acknowledged_linked_file_needs_no_decision`.

@@ -32,9 +32,7 @@
   `test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered`,
   `test_restored_directory_repeats_no_bundle_of_a_run_without_a_collector`,
   `test_directory_that_collects_again_or_first_serves_receivers`,
-  `test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector`. `tests/cluster/test_daemon_requests.py`:
-  `test_stopped_host_without_nodes_cannot_rule_out_an_export`,
-  `test_host_without_nodes_counts_only_if_a_host_with_nodes_is_missing`,
-  `test_host_with_nodes_and_no_stop_marker_cannot_rule_out_an_export`. `tests/cluster/test_returning_hosts.py`:
+  `test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector`. `tests/cluster/test_migrations.py`:
+  `test_stopped_host_without_nodes_cannot_rule_out_a_collection`. `tests/cluster/test_returning_hosts.py`:
   `test_second_rebuild_remembers_the_export_of_an_earlier_release`,
   `test_open_mirrors_beside_a_stop_marker_cannot_rule_out_a_collection`.

@@ -138,6 +138,51 @@ def test_kill_at_any_system_call_repeats_and_skips_nothing(
     assert refusal_count == expected_refusal_count
 
 
+@pytest.fixture
+def linked_directory(tmp_path, monkeypatch):
+    """A process was killed directly after it had linked "aaaa", which is now `tmp_path/moved`."""
+    monkeypatch.setattr(output_directory, "_libc", SimpleNamespace(renameat2=refuse_rename_flag))
+    for call_count in itertools.count():
+        directory = tmp_path / str(call_count)
+        directory.mkdir()
+        assert save_until_killed(directory, call_count)
+        if (directory / "aaaa").exists():
+            (directory / "aaaa").rename(tmp_path / "moved")
+            return directory
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+@pytest.mark.parametrize("received_names", [["aaaa"], []])
+@pytest.mark.parametrize(("size", "is_deleted"), [(4, False), (9, False), (2, False), (0, True)])
+def test_linked_file_that_was_moved_and_edited_is_not_repeated(
+    linked_directory, received_names, size, is_deleted
+):
+    moved_path = linked_directory.parent / "moved"
+    os.truncate(moved_path, size)
+    if is_deleted:
+        os.utime(moved_path, (1, 1))  # the deletion follows in a later tick of the clock
+        moved_path.unlink()
+    for _ in range(2):
+        with (
+            OutputDirectory(linked_directory, "mailbox") as output,
+            pytest.raises(InputError, match="a killed process may have saved aaaa"),
+        ):
+            save_bundles(output)
+    resolve_uncertain_files(linked_directory, received_names)
+    with OutputDirectory(linked_directory, "mailbox") as output:
+        assert received_names + save_bundles(output) == list(CONTENTS)
+        output.forget_bundles(BUNDLES)
+    assert read_files(linked_directory).items() <= CONTENTS.items()
+    assert not list(linked_directory.glob(".*"))
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_acknowledged_linked_file_needs_no_decision(linked_directory):
+    with OutputDirectory(linked_directory, "mailbox") as output:
+        output.forget_acknowledged(1)
+    assert not list(linked_directory.iterdir())
+
+
 @pytest.mark.parametrize("stem", ["é" * 125, "a" + "€" * 83, "😀" * 62])
 def test_colliding_name_is_truncated_between_characters(tmp_path, stem):
     bundles = [SimpleNamespace(**{**vars(bundle), "name": f"{stem}.raw"}) for bundle in BUNDLES]

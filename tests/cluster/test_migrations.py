@@ -9,7 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from lighttime.cluster.local.local_host import LocalHost
-from lighttime.cluster.placement.layout import relocate_nodes
+from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout, relocate_nodes
+from lighttime.migrations.host_files import migrate_host_files
 from lighttime.migrations.run_records import UNRECORDED_COLLECTOR_ID, migrate_run_record
 from tests.client.test_send_recv import SimulatedKill
 from tests.cluster.test_replaced_directory import read_tree
@@ -66,6 +67,23 @@ def test_resume_without_a_majority_converts_nothing(testbed):
     output = cluster.start_resume("b", "--run-id", host.state.run_id).wait_for_exit(2)
     assert "voters" in output
     assert read_tree(host.state.directory) == expected
+
+
+@pytest.mark.parametrize(
+    ("host", "epoch_format", "is_collected"), [(0, 1, False), (1, 1, True), (1, 2, False)]
+)
+def test_stopped_host_without_nodes_cannot_rule_out_a_collection(
+    tmp_path, host, epoch_format, is_collected
+):
+    hosts = [HostEntry("127.0.0.1", name=name) for name in "ab"]
+    layout = Layout(
+        "0" * 16, ["rover"], [0], 1.0, hosts, mirror_hosts=[1], epoch_format=epoch_format
+    )
+    state = LocalHost(tmp_path, layout.run_id).state
+    state.control_directory.mkdir()
+    state.stop_path.touch()
+    migrate_host_files(state, Assignment(layout, host))
+    assert state.collector_path.exists() == is_collected
 
 
 def install_until_killed(host, assignment, call_count, monkeypatch):
