@@ -442,6 +442,20 @@ def compute_expected_result(scenario_directory, run_directory):
     return read_result(run_directory)
 
 
+def compute_expected_results(scenario_directory, output_directory):
+    """Return the summary for each payload mode. Only their numbers of receptions may differ.
+
+    A batch of real payloads is smaller, so a large block takes more `RECEIVE` records.
+    """
+    virtual = compute_expected_result(scenario_directory, output_directory / "virtual")
+    with Testbed(output_directory) as testbed:
+        testbed.run_command("run", scenario_directory, "--payload", "real", "--out", "real")
+    real = read_result(output_directory / "real")
+    differences = {key for key in virtual if real[key] != virtual[key]}
+    assert differences <= {"payload_mode", "record_count", "promises"}, differences
+    return {"virtual": virtual, "real": real}
+
+
 def check_result(run, expected):
     """Wait for the end of `run`, whose whole summary must be `expected`."""
     run.launcher.wait_for_exit()
@@ -472,11 +486,12 @@ def count_restores(run_directory):
     return sum(path.read_text().count("continuing from the checkpoint") for path in logs)
 
 
-def run_trial(scenario_directory, expected, seed, fault_count, stage, directory):
+def run_trial(scenario_directory, expected_results, seed, fault_count, stage, directory):
     """Return the injected faults and `count_restores`. The directory of a failed trial stays."""
     random = Random(seed)
     host_count = random.choice([2, 3] if stage == "closed" else [0, 0, 2, 3])
     payload_mode = random.choice(["real", "virtual"])
+    expected = expected_results[payload_mode]
     names = 2 * NODE_FAULTS + SERVICE_FAULTS + DISK_FAULTS + CLUSTER_FAULTS * bool(host_count)
     period = random.choice(CHECKPOINT_PERIODS_PER_NODE_S) * len(expected["nodes"])
     os.environ[PERIOD_VARIABLE] = str(period)
@@ -488,7 +503,7 @@ def run_trial(scenario_directory, expected, seed, fault_count, stage, directory)
         run = FaultyRun(testbed, scenario_directory, host_count, random, *options)
         injected = run.inject_faults(random.choices(names, k=fault_count), MAX_FAULT_INTERVAL_S)
         names = CLOSING_FAULTS + CLUSTER_FAULTS * bool(host_count)
-        name, expected = random.choice(names), expected | {"payload_mode": payload_mode}
+        name = random.choice(names)
         if run.has_lost_all_replicas:
             pass  # no node can start, so there is none to close
         elif stage == "closing":
@@ -516,8 +531,8 @@ def main():
     output_directory = options.out.absolute()
     output_directory.mkdir(parents=True)
     cases = [
-        (path.absolute(), compute_expected_result(path, output_directory / f"expected{index}"))
-        for index, path in enumerate(options.scenarios)
+        (path, compute_expected_results(path, output_directory / f"expected{index}"))
+        for index, path in enumerate(map(Path.absolute, options.scenarios))
     ]
     fault_counts, failure_count = Counter(), 0
     with ProcessPoolExecutor(options.jobs, get_context("spawn")) as executor:

@@ -266,7 +266,10 @@ class HostFaults:
     def _resume_minority(self, index: int) -> bool:
         """A copy of the run directory and one host must not begin an epoch."""
         system = self._system
-        shutil.copytree(system.run_directory, self._backup_path, ignore_dangling_symlinks=True)
+        ignore = shutil.ignore_patterns(".*")  # temporary files, which the launcher renames
+        shutil.copytree(
+            system.run_directory, self._backup_path, ignore=ignore, ignore_dangling_symlinks=True
+        )
         state = system.get_host(index).state
         with self._pause_hosts([other for other in self._all_indexes if other != index]):
             assignment = state.read_assignment()
