@@ -12,6 +12,7 @@ from lighttime.emulator.context import (
     NodeContext,
 )
 from lighttime.emulator.deferred_commits import DeferredCommits
+from lighttime.emulator.heap_template import discard_pages_if_due
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.recomputation import check_store_location, record_completion
 from lighttime.emulator.sync.frame_log import FrameLog
@@ -78,6 +79,7 @@ class UnpacedLoop:
         """Return after a scripted crash, or when the node must close or be paced."""
         sync = self._sync
         clock = sync.clock
+        clock.register_process()
         self._commits.attach_node()
         now = monotonic_ns()
         while not clock.header[IS_CLOSING]:
@@ -191,6 +193,7 @@ class UnpacedLoop:
 
     def _run_periodic_tasks(self, now: int) -> None:
         node, commits = self._sync.node, self._commits
+        discard_pages_if_due(node.committer.store)
         is_checkpoint_due = self._checkpoints.is_due(node)
         if now >= self._commit_deadline or is_checkpoint_due:
             self._commit_deadline = now + self._commit_period - now % self._commit_period

@@ -6,6 +6,7 @@ from collections import deque
 from itertools import islice
 from typing import Final, cast
 
+from librt.strings import BytesWriter, write_u32_le
 from mypy_extensions import mypyc_attr
 
 from lighttime.store.interface import Buffer, MessagePart, PayloadRange
@@ -114,7 +115,11 @@ class Connection:
                 self._write_frame(records)
             return
         if size < COPY_LIMIT:
-            self._write_frame(_pack_header(size) + b"".join(cast("tuple[Buffer, ...]", parts)))
+            writer = BytesWriter()
+            write_u32_le(writer, size)
+            for part in parts:
+                writer.write(part if isinstance(part, bytes) else bytes(cast("Buffer", part)))
+            self._write_frame(writer.getvalue())
             return
         was_idle = not self.unsent_size
         self._queue.append(_pack_header(size))
@@ -127,6 +132,15 @@ class Connection:
             self._write_queue()
             if self.unsent_size:
                 self._loop.add_writer(self._stream.fileno(), self._write_queue)
+
+    def is_between_messages(self) -> bool:
+        """Return whether the next byte of the socket starts a message."""
+        return self.is_open and self._body is None and not self._header_prefix
+
+    def parse_bytes(self, data: bytes) -> None:
+        """Take up to READ_SIZE bytes that the caller has read while `is_between_messages`."""
+        self._read_buffer[: len(data)] = data
+        self._parse_frames(len(data))
 
     def is_peer_closed(self) -> bool:
         return is_peer_closed(self._stream.fileno())
