@@ -59,7 +59,9 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [node-memory](node-memory.md) | Memory and cold wake-ups of 1,000 processes |
 | [one-planner](one-planner.md) | One planning rule |
 | [page-scope](page-scope.md) | A page shows what happened |
+| [pass-search](pass-search.md) | Which passes to request, and which to release |
 | [path-schedules](path-schedules.md) | Path bound and schedules |
+| [payload-costs](payload-costs.md) | The cost of real payloads: large bundles, and 1,000 nodes |
 | [payload-integrity](payload-integrity.md) | Payload integrity, and troubles of the host |
 | [payload-mover](payload-mover.md) | Payload I/O behind the events |
 | [placement](placement.md) | Placing nodes on hosts |
@@ -106,6 +108,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [tuner-sizing](tuner-sizing.md) | Sizing a week's limits in ten minutes |
 | [tuner-whole-runs](tuner-whole-runs.md) | The tuner on whole runs |
 | [tuner](tuner.md) | The tuner's search |
+| [wake-ups](wake-ups.md) | What a scheduler can gain at 1,000 nodes |
 | [whatif](whatif.md) | What if: one past, paired futures |
 | [whole-products](whole-products.md) | Whole products, and a track's last round trip |
 | [wide-workloads](wide-workloads.md) | Wide workloads and paced delays |

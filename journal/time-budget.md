@@ -14,7 +14,7 @@ A borrowed 32-core machine was tried first. Its 24 GB of free disk were full at 
 | | `multihomed`, a week | `constellation`, a day | `mars-relay`, a day | `solar-system`, a day | `multihomed`, 6 h, real payloads | Halcyon, a week |
 |---|---|---|---|---|---|---|
 | **Wall time, s** | **530** | 186 | 153 | 97 | 94 | 10.2 |
-| **Limit, s** | **242** | 26 | 43 | | | |
+| **Limit, s** | **212** | 26 | 39 | | | |
 | Started: half, 90%, last | 10.9, 11.3, 11.3 | 13.0, 13.7, 13.9 | 12.3, 12.7, 12.7 | 10.2, 10.4, 10.4 | 12.5, 14.5, 14.7 | 2.3 |
 | Replayed | 504.3, 504.3, 504.3 | 168.5, 168.7, 168.7 | 140.4 | 85.4 | 83.8, 84.0, 84.3 | 8.3 |
 | Closed | 505.4, 505.4, 505.4 | 169.3, 170.8, 170.8 | 142.2 | 86.2, 86.9, 86.9 | 88.3, 89.3, 89.6 | 8.3 |
@@ -32,9 +32,9 @@ A borrowed 32-core machine was tried first. Its 24 GB of free disk were full at 
 | Furthest behind, share of samples | Four roots, 44% | None over 3% | Two complexes, 34% | Four centers, 40% | Four roots, 30% | Two rovers, 34% |
 | Memory; written to disk, GB | 16.0; 40.6 | 16.3; 8.5 | 15.1; 6.7 | 12.9; 5.5 | 13.6; 21.8 | 0.2 written |
 
-**The limit** is that of the chain of dependent events: a recorded trace, scheduled on 32 cores with warm events and no cost for a wake-up, runs at 2,500x
-(`multihomed`), 3,300x (`constellation`) and 2,000x (`mars-relay`). The other limits of the week are lower. The events' CPU time, about 2,100 s
-in-process, is 66 s on 32 cores. No node is as slow as the chain, but `root1` is close.
+**The limit** is that of the chain of dependent events: a recorded trace, scheduled on 32 cores with warm events and no cost for a wake-up, runs at 2,850x
+(`multihomed`), 3,370x (`constellation`) and 2,200x (`mars-relay`); see [wake-ups](wake-ups.md). The other limits of the week are lower. The events' CPU time, about 2,100 s
+in-process, is 66 s on 32 cores. On node processes, `root1` alone takes as long as the chain.
 
 **Sending** is small. In ten seconds of `perf` samples of all cores, `send`, `recv` and `epoll` had 3%, binding to cores 3%, other
 scheduling 4%, the clock reads of polling 7%, and syncs and writes 0.6%.
@@ -43,5 +43,5 @@ scheduling 4%, the clock reads of polling 7%, and syncs and writes 0.6%.
 nodes wait for a hub, which has more work, or on `constellation` for whichever node searches a route. The 99th percentile of a grant was not measured.
 
 **What follows.** The nodes mostly wait for each other, and a grant costs five times its events. 0.3.0 is as fast on six hours, so half of
-its time is about 265 s, which leaves a scheduler almost nothing above the limit. It needs fewer and cheaper events at the hubs as well as cheaper wake-ups. Start-up leaves
+its time is about 265 s, which leaves a scheduler only a quarter above the limit. It needs fewer and cheaper events at the hubs as well as cheaper wake-ups. Start-up leaves
 four fifths of the cores idle, and is a third of a six-hour run.

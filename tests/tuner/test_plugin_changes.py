@@ -82,6 +82,6 @@ def test_missing_plugin_is_named_and_not_cached(install_plugin, tmp_path, capsys
     _, output = capture_command(capsys, "report", run.directory)
     assert "got 'fade'; no installed package registers it" in output
     assert "A larger --budget" not in output
-    assert not (run.directory / "replays" / "remedies.json").exists()
+    assert not (run.directory / "remedies.json").exists()
     install_plugin(SOURCE)
     assert "Best: " in capture_command(capsys, "report", run.directory)[1]

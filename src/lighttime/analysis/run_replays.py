@@ -1,4 +1,4 @@
-"""The replays of a finished run. A subdirectory keeps them, and the conclusions of each search."""
+"""The replays of a finished run. Its directory keeps them, and the conclusion of each search."""
 
 import contextlib
 import os
@@ -55,7 +55,7 @@ class SavedConclusion(Generic[Result]):
     """
 
     def __init__(self, run: FinishedRun, file_name: str, result_type: type[Result]) -> None:
-        self._path, self._type = run.directory / REPLAYS_NAME / file_name, result_type
+        self._path, self._type = run.directory / file_name, result_type
         plugin_digest = compute_plugin_digest(run.run_config.settings)
         self._key = compute_context_digest((run.summary.digest, plugin_digest))
 

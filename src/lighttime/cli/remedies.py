@@ -37,7 +37,7 @@ def start_workers(run_directory: Path, seconds: float) -> None:
     from lighttime.replay.forkserver_client import FORK_SERVER
 
     with contextlib.suppress(InputError):
-        is_first = not any(run_directory.glob(f"*/{_CONCLUSION_NAME}"))
+        is_first = not (run_directory / _CONCLUSION_NAME).exists()
         if seconds and is_first and not read_summary(run_directory).is_on_time:
             FORK_SERVER.start()
 
