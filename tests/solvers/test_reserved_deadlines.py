@@ -5,6 +5,8 @@ import pytest
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
+from lighttime.protocol.routing.search import RouteSearch
+from lighttime.solvers.resources import Margins, Resources, Submission
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 HOUR = 3600
@@ -45,4 +47,72 @@ def test_product_spans_two_passes_for_a_deadline(planner, routine_count):
     flows = [make_flow("rover", "earth", name="urgent", deadline=6 * HOUR, **options)]
     flows += [make_flow("rover", "earth", name="routine", **options)] * routine_count
     run_config = make_run_config(contacts, flows, settings=[f"routing.planner={planner}"])
+    assert audit_ledgers(run_config, run_in_process(run_config)).is_on_time
+
+
+def replay_lossy_track(source, seed):
+    """Return the summary of four products whose repair would arrive after their deadline."""
+    contacts = [
+        *both_ways("rover", "orbiter", HOUR, HOUR + 600, 1_000_000, 0.01),
+        *both_ways("orbiter", "earth", 2 * HOUR, 12 * HOUR, 1_000_000, 900, 0.001),
+        # The cheapest route does not carry `large`, so the plan gets reservations.
+        *both_ways("lander", "earth", 600, 700, 32_000, 900),
+        *both_ways("lander", "orbiter", HOUR, HOUR + 600, 1_000_000, 0.01),
+    ]
+    options = {"lifetime": 24 * HOUR}
+    flows = [
+        make_flow("lander", "earth", name="large", size=2_000_000, **options),
+        make_flow(source, "earth", size=1_000_000, count=4, deadline=2.5 * HOUR, **options),
+    ]
+    run_config = make_run_config(contacts, flows, seed=seed, payload_mode="virtual")
+    assert "reservations" in run_config.routing_tables
+    return audit_ledgers(run_config, run_in_process(run_config))
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("source", ["rover", "orbiter"])
+def test_reserved_block_is_repeated_if_its_repair_would_miss_the_deadline(source, seed):
+    summary = replay_lossy_track(source, seed)
+    assert summary.has_passed
+    assert summary.is_on_time
+
+
+@pytest.mark.parametrize(("gap", "expected_relay"), [(0, "early"), (HOUR, "late")])
+def test_rate_change_does_not_end_the_pass_that_a_report_needs(gap, expected_relay):
+    # The submission ends less than a round trip before the first window does.
+    contacts = [
+        ("rover", "early", HOUR, HOUR + 600, 32_000, 300),
+        ("rover", "early", HOUR + 600 + gap, 3 * HOUR, 16_000, 300),
+        ("early", "rover", HOUR, 3 * HOUR, 32_000, 300),
+        *both_ways("early", "earth", 4 * HOUR, 5 * HOUR),
+        *both_ways("rover", "late", 8 * HOUR, 12 * HOUR, 32_000, 300),
+        *both_ways("late", "earth", 12 * HOUR, 13 * HOUR),
+    ]
+    run_config = make_run_config(contacts)
+    plan, size = run_config.plan, 1_500_000
+    names = [node.name for node in plan.nodes]
+    nodes = names.index("rover"), names.index("earth")
+    submission = Submission(0, 0, *nodes, NORMAL, 0, plan.end, size, size, size, 0)
+    windows = RouteSearch(run_config.routing_tables, 0).windows
+    path = Resources(plan, run_config.settings, windows).find_path(submission, Margins(), None)
+    assert names[path[0].receiver] == expected_relay
+
+
+def test_airtime_margin_yields_to_a_deadline():
+    # The first pass carries all of `urgent` at 90% utilization, and not with the margin.
+    contacts = [
+        *both_ways("rover", "early", HOUR, HOUR + 360, 256_000, 0.01),
+        *both_ways("early", "earth", 3 * HOUR, 5 * HOUR, 256_000, 900),
+        *both_ways("rover", "late", 2 * HOUR, 2 * HOUR + 1200, 256_000, 0.01),
+        *both_ways("late", "earth", 10 * HOUR, 12 * HOUR, 256_000, 900),
+    ]
+    options = {"lifetime": 24 * HOUR}
+    flows = [
+        make_flow(
+            "rover", "earth", name="urgent", size=1_000_000, count=10, deadline=6 * HOUR, **options
+        ),
+        make_flow("rover", "earth", name="routine", size=12_000_000, **options),
+    ]
+    run_config = make_run_config(contacts, flows, payload_mode="virtual")
+    assert "reservations" in run_config.routing_tables
     assert audit_ledgers(run_config, run_in_process(run_config)).is_on_time

@@ -13,7 +13,7 @@ from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.classes import get_traffic_class
 from lighttime.protocol.routing.search import RouteSearch
-from lighttime.solvers.resources import Margins, Resources, Submission, Transfer
+from lighttime.solvers.resources import AIRTIME_FACTOR, Margins, Resources, Submission, Transfer
 from lighttime.solvers.route_samples import limit_fragment_sizes
 
 # A round's time follows submissions times links, and the number of windows.
@@ -94,10 +94,14 @@ def build_reservation_table(
         margins = _CHEAPEST_MARGINS._replace(needs_one_window=False)
         if len(planner.reserve_paths(resources, submissions, margins)) == len(submissions):
             return {}
-        resources = Resources(plan, settings, search.windows)
-        paths = planner.reserve_paths(resources, submissions, None, may_span=True)
-        if paths.keys() >= best[1].keys() and planner.count_late(paths) < late_count:
-            best = resources, paths
+        # Several windows, and then no airtime margin, are accepted if fewer paths are late.
+        for airtime_factor in (AIRTIME_FACTOR, 1):
+            resources = Resources(plan, settings, search.windows, airtime_factor)
+            paths = planner.reserve_paths(resources, submissions, None, may_span=True)
+            if paths.keys() >= best[1].keys() and planner.count_late(paths) < late_count:
+                best, late_count = (resources, paths), planner.count_late(paths)
+            if not late_count:
+                break
     _reserve_spanning_paths(*best, submissions)
     if len(best[1]) < len(submissions):
         # Unreserved submissions are sent after reserved ones, even if only the airtime margin

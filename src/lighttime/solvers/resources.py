@@ -18,7 +18,7 @@ from lighttime.protocol.custody.forecast import TrafficForecast
 from lighttime.protocol.ltp.parameters import scale_loss
 from lighttime.protocol.routing.graph import BYTE_TIME, DELAY, END, FIRST_ROW, LINK, RATE, START
 
-_AIRTIME_FACTOR: Final = 1.25  # the excess is for reports, signals and repairs
+AIRTIME_FACTOR: Final = 1.25  # the excess is for reports, signals and repairs
 
 Interval = tuple[int, int]
 
@@ -121,7 +121,7 @@ class Resources:
         plan: Plan,
         settings: Settings,
         windows: IntArray,
-        airtime_factor: float = _AIRTIME_FACTOR,
+        airtime_factor: float = AIRTIME_FACTOR,
     ) -> None:
         self._settings = settings
         self.stores: list[Store] = []
@@ -271,7 +271,7 @@ class Resources:
         arrival = end + window.latency
         forward, backward = self._windows[sender][receiver], self._windows[receiver].get(sender, [])
         if margins.needs_prompt_report and (
-            _find_arrival(backward, arrival, 0) > window.contact_end + window.latency
+            _find_arrival(backward, arrival, 0) > _find_pass_end(forward, window) + window.latency
         ):
             return None
         segment_size = self._settings.ltp.segment_size
@@ -296,6 +296,15 @@ def _find_window(windows: list[Window], time: int, size: int) -> Window | None:
         if max(time, window.start) + size * window.byte_time < window.end:
             return window
     return None
+
+
+def _find_pass_end(windows: list[Window], window: Window) -> int:
+    """Return the end of `window` and of those of `windows` that follow it without a gap."""
+    end = window.contact_end
+    index = bisect_right(windows, (end, NEVER))
+    while index < len(windows) and windows[index].start == end:
+        end, index = windows[index].end, index + 1
+    return end
 
 
 def _find_airtime(

@@ -27,6 +27,13 @@ class BoundAssignment(Assignment):
             queue.late_ranges.append(head)
         return None
 
+    def get_hop_deadline(self, bundle_range: BundleRange) -> int:
+        """Return the range's deadline if its reserved airtime precedes that, or else its expiry."""
+        decision, due_time = bundle_range.decision, bundle_range.get_due_time()
+        if decision is not None and decision.due_time < due_time:
+            return due_time
+        return bundle_range.expiry
+
     def measure_slack(self, now: int, bundle_range: BundleRange) -> int:
         decision = bundle_range.decision
         if decision is None or decision.arrival > bundle_range.expiry:

@@ -249,9 +249,10 @@ class ClassForwarder(Forwarder):
 
     def _route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
         context = self.context
+        ranges = self._set_lead_times(ranges)
         if self._balanced.reservations and not self.outages.has_remote(context.now, context.node):
             ranges = self._bind_reserved(ranges, reason)
-        self._add_ranges(self._set_lead_times(ranges), reason, False)
+        self._add_ranges(ranges, reason, False)
 
     def _bind_reserved(self, ranges: list[BundleRange], reason: int) -> list[BundleRange]:
         """Queue or hold the bundles that can follow their reservations, and return the others."""
