@@ -29,9 +29,10 @@ class BoundAssignment(Assignment):
 
     def get_hop_deadline(self, bundle_range: BundleRange) -> int:
         """Return the range's deadline if its reserved airtime precedes that, or else its expiry."""
-        decision, due_time = bundle_range.decision, bundle_range.get_due_time()
-        if decision is not None and decision.due_time < due_time:
-            return due_time
+        if bundle_range.lead_time:
+            decision, due_time = bundle_range.decision, bundle_range.get_due_time()
+            if decision is not None and decision.due_time < due_time:
+                return due_time
         return bundle_range.expiry
 
     def measure_slack(self, now: int, bundle_range: BundleRange) -> int:
