@@ -75,6 +75,8 @@ which samples outages differently, has 66 and 99. **The goal of half of that is 
 the four that were traced, a pass or track of the only timely route was lost silently. Only a second copy on another route would help, and a node releases its copy
 at the first custody signal. Safer routes also concentrate the risk: in seed 0 both rovers choose the track that is lost, and 16 are late instead of 10.
 
+The plan later got reservations, which [cost part of that gain](bugs/reservations-ignore-deadlines.md).
+
 Repetition gains nothing in this plan, because the detours leave few blocks without a repair. It helps where the short pass is the only timely
 route: with 0.1% loss about half of all 1 MB products are late without it, and none of 12 with it (`tests/protocol/test_deadlines.py`).
 
