@@ -37,6 +37,7 @@ an overloaded relay plan took 4.9 to 6.4 CPU s instead of 4.0 to 4.8, `products`
 
 - That whole products were worth ten points by themselves. Selection alone gained under one, since the selected products died in the last round trip.
 - That a product may exceed any allocation. A second copy then took reserved airtime, and two feasible plans lost data.
+- That one overload test serves both priorities. Waiting bulk then started the selection among normal products, whose margins held one that fitted until it expired.
 - That the open block is negligible. Without it in the bound, a held product seemed to fit again, and displaced the end of the selected one.
 - That routing rates could take the segment loss of the smallest flow. Reports and clients' bundles are in no flow, so they [would be stranded](bugs/scaled-rates-strand-small-bundles.md).
 
@@ -57,6 +58,9 @@ The last column is from the tests of the rule's own bug.
 | The bypass that spans passes | Relay plans +0.9%, which led to the fix above | Kept: oversized bundles are lost otherwise |
 | Spanning routes; the limit on second copies; returning after an outage; firm shares; storage for a starved neighbor | Equal | Kept: each has a test in which data is lost otherwise |
 | Loop damping; presumed failures | Equal | Kept: they bound the hops around a failed node, which these plans do not measure |
+
+Deleting the wait doubled the CPU time of the `mars-relay` orbiters, which this table did not measure. Each class booked its route through the full neighbor
+itself, displaced the others, and made them search again. That last route is now left unbooked unless half of the remaining time is at stake; detours are unchanged.
 
 Eviction was not switched off: opposing files deadlock without it. **The goal of less code than in 0.4.0 is missed.**
 
