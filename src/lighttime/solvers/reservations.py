@@ -14,7 +14,7 @@ from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.classes import get_traffic_class
 from lighttime.protocol.routing.search import RouteSearch
-from lighttime.solvers.resources import Margins, Resources, Submission, Transfer
+from lighttime.solvers.resources import AIRTIME_FACTOR, Margins, Resources, Submission, Transfer
 from lighttime.solvers.route_samples import limit_fragment_sizes
 
 # A round's time follows submissions times links, and the number of windows.
@@ -97,9 +97,10 @@ def build_reservation_table(
         margins = _CHEAPEST_MARGINS._replace(needs_one_window=False)
         if len(planner.reserve_paths(resources, submissions, margins)) == len(submissions):
             return {}
-    for may_omit_repairs in (False, True):
+    # For late paths, try several windows, then no airtime margin, and then no time for repairs.
+    for factor, may_omit_repairs in ((AIRTIME_FACTOR, False), (1, False), (AIRTIME_FACTOR, True)):
         if late_count := planner.count_late(best[1]):
-            resources = Resources(plan, settings, search.windows)
+            resources = Resources(plan, settings, search.windows, airtime_factor=factor)
             paths = planner.reserve_paths(
                 resources, submissions, None, may_span=True, may_omit_repairs=may_omit_repairs
             )
