@@ -13,6 +13,7 @@ import pytest
 
 import lighttime
 from lighttime.analysis.summary import read_summary
+from lighttime.cluster.errors import RunError
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.emulator.capture.selection import select_capture
 from lighttime.emulator.shards import spin_control
@@ -21,6 +22,7 @@ from lighttime.plan.constants import HOUR, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.generators.stress import generate_stress
 from lighttime.scenario.resolve import build_run_config
+from lighttime.store import ledger_spool
 from tests.support.scenarios import both_ways, make_flow, make_run_config, make_scenario
 from tests.support.small_networks import make_random_run_config, make_random_scenario
 
@@ -111,14 +113,15 @@ def test_error_of_a_shard_is_raised_in_the_caller(tmp_path):
 
 
 @pytest.mark.parametrize("victim_index", [0, 2], ids=["server", "shard"])
-def test_killed_process_fails_the_replay_and_ends_the_others(victim_index):
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_killed_process_fails_the_replay_and_ends_the_others(victim_index, signal_number):
     run_config = make_busy_run_config()
     with open_driver(run_config, 3) as driver:
         driver.run_until(run_config.plan.end)
         server_pid = driver._server.pid
         pids = sorted(list_session_processes(server_pid), key=lambda pid: pid != server_pid)
-        os.kill(pids[victim_index], signal.SIGKILL)
-        with pytest.raises(ShardError, match="signal 9"):
+        os.kill(pids[victim_index], signal_number)
+        with pytest.raises(ShardError, match=f"signal {signal_number:d}"):
             driver.close()
         wait_until_ended(server_pid)
 
@@ -179,6 +182,19 @@ def test_stopped_run_is_audited_up_to_its_stop(tmp_path):
     launcher.start_run(run_config, in_process=True, job_count=2)
     summary = read_summary(tmp_path / "run")
     assert (summary.is_stopped, summary.has_passed) == (True, True)
+
+
+def test_corrupt_spool_raises_run_error_and_resume_replays_the_run(tmp_path, monkeypatch):
+    scenario = make_scenario(both_ways("a", "b", 0, 99), [make_flow("a", "b")])
+    expected = lighttime.run_scenario(scenario, tmp_path / "intact", in_process=True).summary
+    with monkeypatch.context() as patch:
+        encode_chunk = ledger_spool.encode_chunk
+        patch.setattr(ledger_spool, "encode_chunk", lambda rows: encode_chunk(rows)[:-4] + b"flip")
+        with pytest.raises(RunError, match="fails its checksum"):
+            lighttime.run_scenario(scenario, tmp_path / "run", in_process=True)
+    assert not (tmp_path / "run/summary.json").exists()
+    Launcher(tmp_path / "run").resume_run()
+    assert read_summary(tmp_path / "run").digest == expected.digest
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from threading import Event
 from typing import Final
 
 from lighttime.analysis.audit.run_directory import StoreExporter
-from lighttime.cluster.errors import retry_on_full_disk
+from lighttime.cluster.errors import RunError, retry_on_full_disk
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.interrupts import defer_interrupts
 from lighttime.cluster.launch.monitor import StatusCallback
@@ -23,6 +23,7 @@ from lighttime.emulator.shards.driver import choose_job_count, open_driver
 from lighttime.plan.cgroup import count_usable_cores
 from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config_files import load_run_config
+from lighttime.store.errors import StoreError
 from lighttime.store.file_io import create_directory
 from lighttime.store.ledger_spool import LedgerSpool
 
@@ -103,7 +104,10 @@ def simulate_run(
         closed_nodes = _replay_plan(run_directory, state, spools, stop_requested, on_status)
         read_manifest(run_directory, state.run_id)
         create_directory(state.ledger_directory)
-        retry_on_full_disk(directory, exporter.export_stores)
+        try:
+            retry_on_full_disk(directory, exporter.export_stores)
+        except StoreError as error:
+            raise RunError(str(error)) from error
     shutil.rmtree(spool_directory)
     if state.capture_directory.exists():
         sync_tree(state.capture_directory)

@@ -114,7 +114,7 @@ def _await_end(shard_pids: list[int]) -> int:
             if result := os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
                 return 0 if result.si_code == os.CLD_EXITED else SIGNAL_STATUS + result.si_status
         if is_terminated:
-            return 0
+            return SIGNAL_STATUS + signal.SIGTERM
 
 
 def _run_children(request: ShardRequest) -> int:
