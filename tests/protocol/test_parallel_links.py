@@ -23,6 +23,20 @@ def test_normal_data_uses_the_link_beside_an_expedited_block():
     assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 100
 
 
+@pytest.mark.parametrize("algorithm", ["cgr", "balanced"])
+def test_bulk_waits_for_a_preempted_expedited_block_that_its_link_cannot_deliver(algorithm):
+    """Control segments preempt the block on "near". It would expire within the delay of "far"."""
+    contacts = both_ways("a", "b", 0, 5000, 64_000, 0.15, 0.05, "near")
+    contacts += both_ways("a", "b", 0, 5000, 1e8, 1200, 0, "far")
+    flows = [
+        make_flow("a", "b", size=600_000, lifetime=300, priority=EXPEDITED),
+        make_flow("a", "b", count=50, size=1000, interval=5, start=1, priority=BULK),
+        make_flow("b", "a", count=20, size=100, interval=5, priority=BULK),
+    ]
+    run = replay_audited(contacts, flows, settings=[f"routing.algorithm={algorithm}"])
+    assert run.sum_field(schema.DELIVER) == 71
+
+
 @pytest.mark.parametrize("count", [5, 100])
 def test_fast_link_resumes_soon_after_its_outage(count):
     contacts = both_ways("a", "b", 0, 4000, 2000, 1, 0, "x")

@@ -154,10 +154,7 @@ class LinkScheduler:
                 > transmitter.radio.schedule.window_end
             ):
                 return True
-        if priority < EXPEDITED and (
-            queue.find_sender(EXPEDITED, self._type_bit) is not None
-            or self._has_expedited(priority)
-        ):
+        if priority < EXPEDITED and self._has_expedited(priority):
             return True
         for other_priority in range(priority, max(priority + 1, EXPEDITED)):
             if self._aggregator.get_queue_key(other_priority, self._transmitter) < sender.key:
@@ -255,7 +252,8 @@ class LinkScheduler:
             ):
                 return True
         return (
-            self._hop.has_expedited(self._type_bit)
+            self._queue.find_sender(EXPEDITED, self._type_bit) is not None
+            or self._hop.has_expedited(self._type_bit)
             or self._transfers.back_pressure.has_refused_expedited(self._type_bit)
             or self._transfers.expedited.is_resending(self._type_bit)
         )
