@@ -1,12 +1,20 @@
-import pytest
+from dataclasses import replace
 
-from lighttime.emulator.loss import PoissonLoss
+import pytest
+from msgspec import structs
+
+from lighttime.emulator.loss import BranchLoss, LossModel, PoissonLoss, create_link_loss
+from lighttime.plan.constants import SECOND
 from lighttime.plan.cursor import ContactCursor
+from lighttime.plan.plugins import LOSS_MODELS
 from lighttime.protocol.ltp.layout import Burst, DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import GREEN_END_OF_BLOCK, Segment
 from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
 from lighttime.protocol.ranges import find_present, measure_ranges
-from tests.support.scenarios import make_fault, make_run_config
+from lighttime.scenario.change_types import Change
+from lighttime.scenario.changes import change_scenario
+from lighttime.scenario.resolve import build_run_config
+from tests.support.scenarios import make_fault, make_run_config, make_scenario
 
 SEGMENT_COUNT = 500_000
 LOSS = 0.01
@@ -33,3 +41,15 @@ def test_burst_sets_the_number_of_consecutive_losses_but_not_the_loss_rate(burst
 
 def test_losses_do_not_depend_on_which_segments_are_examined():
     assert find_lost_segments(4, 1234, 9876) == find_present(find_lost_segments(4), 1234, 9876)
+
+
+def test_branch_accepts_a_plugin_that_does_not_call_the_base_constructor(monkeypatch):
+    class StatelessLoss(LossModel):
+        def __init__(self, seed, link):
+            pass
+
+    monkeypatch.setattr(type(LOSS_MODELS), "load_factory", lambda *_: StatelessLoss)
+    scenario = change_scenario(make_scenario([("a", "b", 0, 9000)]), Change("", time=SECOND))
+    run_config = build_run_config(scenario, seed=scenario.seed + 1)
+    settings = structs.replace(run_config.settings, loss_model="stateless")
+    assert isinstance(create_link_loss(replace(run_config, settings=settings), 0), BranchLoss)

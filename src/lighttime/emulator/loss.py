@@ -112,8 +112,8 @@ class PoissonLoss(LossModel):
 class BranchLoss(LossModel):
     """Uses `past` for the segments that start before `time`, and `future` for the others."""
 
-    def __init__(self, past: LossModel, future: LossModel, time: int) -> None:
-        super().__init__(future.seed, future.link)
+    def __init__(self, seed: int, link: int, past: LossModel, future: LossModel, time: int) -> None:
+        super().__init__(seed, link)
         self._past = past
         self._future = future
         self._time = time
@@ -143,7 +143,7 @@ def create_link_loss(run_config: RunConfig, link: int) -> LossModel:
     if not branch.source.time or branch.source.past_seed == run_config.seed:
         return future
     past = create_loss_model(name, branch.source.past_seed, link)
-    return BranchLoss(past, future, branch.source.time)
+    return BranchLoss(run_config.seed, link, past, future, branch.source.time)
 
 
 def create_loss_model(name: str, seed: int, link: int) -> LossModel:
