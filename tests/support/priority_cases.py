@@ -36,7 +36,8 @@ def make_detour_run_config():
     ]
     flows = [
         make_flow("rover", "orbiter1", count=100, start=200, interval=20, priority=BULK),
-        make_flow("rover", "earth", size=1_000_000, start=100, priority=EXPEDITED),
+        # The detour takes over half of `lifetime`, so it is booked, and the ledger names it first.
+        make_flow("rover", "earth", size=1_000_000, start=100, lifetime=4000, priority=EXPEDITED),
         make_flow("orbiter1", "lander", count=92, size=100_000, interval=0.001),
     ]
     storage = {"orbiter1": 10_000_000}
