@@ -33,8 +33,9 @@ def test_second_next_hop_is_recorded_and_preempted_when_it_is_chosen():
     assert_full_delivery(run)
 
 
-def test_full_hop_gets_no_bulk_while_the_expedited_bundle_also_has_a_detour():
-    run = RecordedRun(priority_cases.make_detour_run_config())
+@pytest.mark.parametrize("is_booked", [False, True])
+def test_full_hop_gets_no_bulk_while_the_expedited_bundle_also_has_a_detour(is_booked):
+    run = RecordedRun(priority_cases.make_detour_run_config(is_booked))
     assert run.select_records(schema.STORE, node="orbiter1", stream=1)[0].time > 1700 * SECOND
     assert list_passing_bursts(run, "rover", 100) == []
     assert_full_delivery(run)

@@ -25,7 +25,7 @@ def make_split_run_config():
     return make_run_config(contacts, flows, end=7200, payload_mode="virtual")
 
 
-def make_detour_run_config():
+def make_detour_run_config(is_booked=True):
     """A full orbiter declines an expedited bundle, and drains long before its detour opens."""
     contacts = [
         *both_ways("rover", "orbiter1", 0, 36_000, 2e6, 0.01),
@@ -34,10 +34,11 @@ def make_detour_run_config():
         *both_ways("rover", "orbiter2", 3000, 36_000, 2e6, 0.01),
         *both_ways("orbiter2", "earth", 0, 36_000, 2e6, 240),
     ]
+    # A detour that takes over half of `lifetime` is booked, and the ledger names it first.
+    options = {"lifetime": 4000} if is_booked else {}
     flows = [
         make_flow("rover", "orbiter1", count=100, start=200, interval=20, priority=BULK),
-        # The detour takes over half of `lifetime`, so it is booked, and the ledger names it first.
-        make_flow("rover", "earth", size=1_000_000, start=100, lifetime=4000, priority=EXPEDITED),
+        make_flow("rover", "earth", size=1_000_000, start=100, priority=EXPEDITED, **options),
         make_flow("orbiter1", "lander", count=92, size=100_000, interval=0.001),
     ]
     storage = {"orbiter1": 10_000_000}
