@@ -105,7 +105,10 @@ A secant search finds that load, from 1% above the limit of the sizes. Of 48 ran
 and all got a multiple. The search took one to six solutions, and most often one.
 
 Periodic flows of 2 to 25 submissions were then tried. One plan fitted at 1.01 times a limit that the load 3% higher had confirmed, so that load is now stated
-unless both solutions agree. Another [still fits](bugs/periodic-flow-fits-above-limit.md) at 1.05 times its limit.
+unless both solutions agree. Of about 200 plans, one still fits at 1.05 times its limit of 1.51, because the higher load moves one of 8 submissions past the deciding pass.
+The text now adds "if submission times stay the same" where that can happen: the stated multiple is never below the limit of the sizes, which is proved.
+Scaling such a flow like a list would prove the limit for `--load`, but would submit its copies at the same times. Subtracting one submission
+per flow and interval from each cut would too, as the custody bound does. Neither was built.
 
 ## A path through a node without transit
 

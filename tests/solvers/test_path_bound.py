@@ -267,4 +267,7 @@ def test_stated_multiple_ignores_added_submissions_without_a_route():
     flows = [make_flow("a", "b", count=1, size=10_000, interval=3600, lifetime=20)]
     plan = make_scenario(both_ways("a", "b", 0, 10, 40_000, 0), flows, end=3600).plan
     text = assess_capacity(plan, plan.contacts, Settings()).bottleneck
-    assert text == "a->b (50 kB), at 5 times the forecast traffic, an upper bound on what fits"
+    assert text == (
+        "a->b (50 kB), at 5 times the forecast traffic, "
+        "an upper bound on what fits if submission times stay the same"
+    )

@@ -16,6 +16,7 @@ from tests.support.small_networks import make_random_relay_scenario, make_random
 
 # The first pass carries 120 kB, and the second 12 MB.
 PASSES = both_ways("a", "b", 0, 120, 8000, 1) + both_ways("a", "b", 1000, 2200, 80_000, 1)
+CONDITION = " if submission times stay the same"
 
 
 def assess_scenario(scenario):
@@ -68,7 +69,8 @@ def test_no_load_above_the_limit_delivers_everything(scenario, max_limit):
 def test_overload_states_the_multiple_if_thinning_confirms_it():
     scenario = make_scenario(PASSES, [make_flow("a", "b", count=303, size=100_000)])
     text = assess_scenario(scenario).bottleneck
-    assert text == "a->b (12.1 MB), at the forecast traffic; at most 0.4 times that fits"
+    expected = "a->b (12.1 MB), at the forecast traffic; at most 0.4 times that fits"
+    assert text == expected + CONDITION
 
 
 def test_limit_names_no_path_through_a_node_without_transit():
@@ -125,19 +127,13 @@ def make_random_lists(random):
 @pytest.mark.parametrize("seed", [1000, 1001, 1002, 1055])
 def test_list_does_not_fit_just_above_its_limit(seed):
     scenario = make_random_lists(Random(seed))
-    limit = parse_limit(assess_scenario(scenario).bottleneck)
+    text = assess_scenario(scenario).bottleneck
+    assert CONDITION not in text
+    limit = parse_limit(text)
     assert not any(is_delivered(scenario, factor * limit) for factor in (1, 1.01, 1.02, 1.04))
 
 
-FITS_BY_CHANCE = pytest.mark.xfail(
-    strict=True, reason="journal/bugs/periodic-flow-fits-above-limit.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("seed", "periodic_count"), [(73, 3), pytest.param(326, 1, marks=FITS_BY_CHANCE)]
-)
-def test_short_periodic_flows_do_not_fit_just_above_their_limit(seed, periodic_count):
+def make_short_periodic_flows(seed, periodic_count):
     random = Random(seed)
     scenario = make_random_lists(random)
     flows = scenario.plan.flows[periodic_count:]
@@ -146,9 +142,32 @@ def test_short_periodic_flows_do_not_fit_just_above_their_limit(seed, periodic_c
         interval = random.randint(50, 5000 // count) * SECOND
         end = flow.start + count * interval
         flows.insert(index, structs.replace(flow, submissions=None, interval=interval, end=end))
-    scenario = replace(scenario, plan=replace(scenario.plan, flows=flows))
+    return replace(scenario, plan=replace(scenario.plan, flows=flows))
+
+
+def multiply_sizes(scenario, factor):
+    flows = []
+    for flow in scenario.plan.flows:
+        rows = flow.submissions
+        rows = rows and structs.replace(rows, sizes=(rows.sizes * factor).astype(rows.sizes.dtype))
+        flows.append(structs.replace(flow, size=int(flow.size * factor), submissions=rows))
+    return replace(scenario, plan=replace(scenario.plan, flows=flows))
+
+
+def test_short_periodic_flows_do_not_fit_just_above_their_limit():
+    scenario = make_short_periodic_flows(73, 3)
     limit = parse_limit(assess_scenario(scenario).bottleneck)
     assert not any(is_delivered(scenario, factor * limit) for factor in (1.003, 1.01, 1.05))
+
+
+def test_limit_states_its_condition_where_moved_submissions_fit_above_it():
+    scenario = make_short_periodic_flows(326, 1)
+    text = assess_scenario(scenario).bottleneck
+    limit = parse_limit(text)
+    assert is_delivered(scenario, 1.05 * limit)
+    assert "an upper bound on what fits" + CONDITION in text
+    for factor in (1.003, 1.01, 1.05):
+        assert not is_delivered(multiply_sizes(scenario, factor * limit), 1)
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/path-bound-large-submission.md")

@@ -187,13 +187,19 @@ def _select_bound(
             bound,
             lambda scaled, load: compute_path_bound(scaled, settings, min_confirming_load=load),
         )
+    # `scale_traffic` moves the submissions of a periodic flow, so a higher load can fit by chance.
+    is_covered = all(flow.submissions or flow.is_backlog for flow in plan.flows)
     if custody.max_load < bound.max_load and not is_overflow_secondary:
         bound = custody
         if _count_scaled_rows(plan):
             bound = _adapt_to_scaled_traffic(
                 plan, custody, lambda scaled, _: compute_custody_bound(scaled, settings)
             )
-    return structs.replace(bound, deliverable_bytes=deliverable_bytes)
+        else:
+            is_covered = True
+    return structs.replace(
+        bound, deliverable_bytes=deliverable_bytes, covers_scaled_traffic=is_covered
+    )
 
 
 def _count_deliverable_bytes(plan: Plan, settings: Settings) -> int:

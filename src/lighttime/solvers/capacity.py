@@ -54,12 +54,14 @@ class CapacityBound(msgspec.Struct, frozen=True):
 
     Of the traffic that has a route, no multiple above `max_load` fits. `bottlenecks`, largest
     first, saturate at `load_factor`. The list is empty if the largest multiple tried still fits.
+    Unless it `covers_scaled_traffic`, `max_load` holds only for the forecast's submission times.
     """
 
     offered_bytes: int
     deliverable_bytes: int
     max_load: float
     bottlenecks: list[Bottleneck]
+    covers_scaled_traffic: bool = False  # `scale_traffic` fits at no load above `max_load`
 
     @property
     def load_factor(self) -> float:
@@ -276,12 +278,13 @@ def compute_submission_bound(plan: Plan, settings: Settings) -> CapacityBound:
 def describe_bottleneck(plan: Plan, bound: CapacityBound) -> str:
     """Return one line that names the links or stores nearest their limit, and that limit."""
     load = f"{bound.max_load:.3g} times the forecast traffic"
+    condition = "" if bound.covers_scaled_traffic else " if submission times stay the same"
     if not bound.max_load:
         load = "the forecast traffic, which does not fit"
     elif bound.max_load < 1:
-        load = f"the forecast traffic; at most {bound.max_load:.3g} times that fits"
+        load = f"the forecast traffic; at most {bound.max_load:.3g} times that fits{condition}"
     elif bound.bottlenecks:
-        load += ", an upper bound on what fits"
+        load += f", an upper bound on what fits{condition}"
     if bound.max_load >= 1 and (unroutable := bound.offered_bytes - bound.deliverable_bytes):
         load += f"; {describe_size(unroutable)} has no permitted route in time"
     if not bound.bottlenecks:
