@@ -18,15 +18,25 @@ def test_repair_in_flight_outlasts_the_inactivity_timeout(delay, duration):
     assert [run.sum_field(schema.DELIVER) for run in runs] == [1] * 5
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/copy-displaces-last-fragment.md")
-def test_copy_does_not_displace_the_last_fragment_of_its_product():
-    """The only contact carries 22.2 MB, so a product of 21.9 MB leaves no airtime for a copy."""
+def replay_product(size, seed):
+    """Replay one product on the only contact, which carries 22.2 MB."""
     run_config = make_run_config(
         both_ways("a", "b", 0, 1800, 1e5, 60, 0.001),
-        [make_flow("a", "b", size=21_900_000)],
+        [make_flow("a", "b", size=size)],
         end=5000,
+        seed=seed,
         settings=["max_bundle_size=1 MB"],
         payload_mode="virtual",
     )
-    run = RecordedRun(run_config)
-    assert run.sum_field(schema.TRANSMIT, "data_size", use=schema.USE_FIRST) >= 21_900_000
+    return RecordedRun(run_config)
+
+
+@pytest.mark.parametrize("size", [21_500_000, 21_900_000])
+def test_copy_does_not_displace_the_last_fragment_of_its_product(size):
+    run = replay_product(size, 0)
+    assert run.sum_field(schema.TRANSMIT, "data_size", use=schema.USE_FIRST) >= size
+
+
+def test_copies_complete_a_product_that_leaves_airtime_for_them():
+    """Without copies, 7 of these seeds deliver it."""
+    assert all(replay_product(21_000_000, seed).sum_field(schema.DELIVER) for seed in range(10))

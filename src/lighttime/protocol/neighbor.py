@@ -23,6 +23,7 @@ from lighttime.protocol.interruption import InterruptionMonitor
 from lighttime.protocol.link_scheduler import LinkScheduler, serve_parallel_links
 from lighttime.protocol.ltp.events import (
     BundlesReceived,
+    CopyQueued,
     Event,
     ExportCancelled,
     ExportCompleted,
@@ -182,6 +183,11 @@ class Neighbor:
             self._interruptions.handle_session_end()
         elif isinstance(event, RepairQueued) and transfer.is_obsolete():
             transfer.cancel_export()
+        elif isinstance(event, CopyQueued):
+            # The copy is useless without the rest of the block's last submission.
+            ranges = transfer.ranges.list_ranges()
+            if transfer.export is not None and ranges and ranges[-1].holding.is_fragment:
+                transfer.export.defer_copy(self.hop.measure_waiting_fragments(ranges[-1]))
         else:
             self._interruptions.handle_loss(transfer)
 

@@ -178,6 +178,15 @@ class HopQueue:
     def list_ranges(self) -> list[BundleRange]:
         return [bundle_range for queue in self.queues for bundle_range in queue.list_ranges()]
 
+    def measure_waiting_fragments(self, sent: BundleRange) -> int:
+        """Return the waiting bytes of the submission of `sent`. They share its `queue_key`."""
+        stream, sequence, size = sent.holding.stream, sent.get_sequence(), 0
+        for queue in self.queues:
+            for other in queue.list_between(sent.queue_key, sent.queue_key):
+                if other.holding.stream == stream and other.get_sequence() == sequence:
+                    size += other.measure_first_submission()
+        return size
+
     def mark_changed(self) -> None:
         if not self.is_changed:
             self.is_changed = True

@@ -34,6 +34,10 @@ class RepairQueued(ExportEvent):
     """A report has listed missing data, which is now queued."""
 
 
+class CopyQueued(ExportEvent):
+    """A copy of the block precedes other blocks, although no loss has been reported."""
+
+
 @mypyc_attr(free_list_len=1)
 class ExportCompleted(ExportEvent):
     """The session closed normally; if the block reached the peer, it did so by `arrival`."""

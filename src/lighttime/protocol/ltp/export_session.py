@@ -26,6 +26,7 @@ from lighttime.protocol.bp.block_offsets import count_bundles
 from lighttime.protocol.ltp.control import CancellationTable
 from lighttime.protocol.ltp.copies import count_copies
 from lighttime.protocol.ltp.events import (
+    CopyQueued,
     ExportCancelled,
     ExportCompleted,
     ExportEvent,
@@ -33,7 +34,7 @@ from lighttime.protocol.ltp.events import (
     RepairQueued,
 )
 from lighttime.protocol.ltp.hop import Hop
-from lighttime.protocol.ltp.layout import DataFormat, DataTransmission
+from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE, DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import (
     CANCEL_BY_SENDER,
     CHECKPOINT,
@@ -255,6 +256,24 @@ class ExportSession(DataSender):
         if repair is not None:
             repair.close()
 
+    def defer_copy(self, waiting_size: int) -> None:
+        """Leave the urgent copy to idle airtime if `waiting_size` bytes fit only without it."""
+        repair, hop = self._early_repair, self.hop
+        if repair is None or not waiting_size:
+            return
+        links = [link for link in hop.transmitters if link.type_bit & self.link_mask]
+        volume = sum([link.measure_volume(repair.deadline) for link in links])
+        size = waiting_size + self._red_length
+        size += (size // hop.parameters.segment_size + 1) * MAX_HEADER_SIZE
+        if waiting_size <= volume < size:
+            is_queued = all(link.sender is not repair for link in links)
+            if is_queued:
+                hop.queue.remove_sender(repair)
+            repair.priority, repair.key = BULK, max(repair.key, REPETITION_KEY)
+            if is_queued:
+                hop.queue.add_sender(repair, False)
+            hop.queue.request_service()
+
     def has_unsent_data(self) -> bool:
         """Return whether data waits for its first transmission or for a repair."""
         return any(transmission.use != USE_CHECKPOINT_RESEND for transmission in self.pending)
@@ -453,6 +472,8 @@ class ExportSession(DataSender):
             self._early_repair = repair = EarlyRepair(self, transmissions, is_urgent)
             hop.queue.add_sender(repair, is_urgent)
             hop.context.set_timer(repair, end)
+            if is_urgent:
+                self._emit_event(CopyQueued(hop.peer, self._owner))
 
     def _is_pass_ending(self, departure: int, arrival: int) -> bool:
         """Return whether the pass ends within a round trip from `departure`."""

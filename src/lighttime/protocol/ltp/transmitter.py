@@ -6,7 +6,7 @@ from typing import Final
 
 from lighttime.ledger.schema import USE_CONTROL
 from lighttime.plan.constants import MINUTE, NEVER, UNLIMITED
-from lighttime.plan.cursor import compute_airtime
+from lighttime.plan.cursor import compute_airtime, compute_volume
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import Burst, Transmission, measure_header
 from lighttime.protocol.ltp.link_health import LinkHealth
@@ -68,6 +68,17 @@ class Transmitter(Timer):
         schedule = self.radio.schedule
         schedule.seek(start)
         return compute_airtime(size, max(1, schedule.rate))
+
+    def measure_volume(self, end: int) -> int:
+        """Return the bytes that the link's contacts carry from now until `end`."""
+        schedule, time, volume = self.radio.schedule, self._context.now, 0
+        while time < end:
+            schedule.seek(time)
+            duration = min(end, schedule.end) - max(time, schedule.start)
+            volume += compute_volume(max(0, duration), schedule.rate)
+            time = schedule.end
+        schedule.seek(self._context.now)
+        return volume
 
     def can_finish(self, start: int, size: int) -> bool:
         """Return whether the window that is open at `start` has the airtime for `size` bytes."""
