@@ -41,6 +41,31 @@ an overloaded relay plan took 4.9 to 6.4 CPU s instead of 4.0 to 4.8, `products`
 - That the open block is negligible. Without it in the bound, a held product seemed to fit again, and displaced the end of the selected one.
 - That routing rates could take the segment loss of the smallest flow. Reports and clients' bundles are in no flow, so they [would be stranded](bugs/scaled-rates-strand-small-bundles.md).
 
+## A copy and the rest of its product
+
+The urgent copy could displace the last fragment of its own product, which was then certain to be lost. It now takes only idle airtime if the waiting
+fragments of the block's last submission fit in the pass without it, but not with it. Only an urgent copy evaluates that.
+
+| Product on a pass of 22.2 MB, at 0.1% loss | Delivered in 10 seeds, without copies | Always urgent | Now |
+|---|---|---|---|
+| 20.5 MB | 10 | 10 | 10 |
+| 21.0 MB | 7 | 10 | 10 |
+| 21.5 MB | 4 | 0 | 6 |
+| 21.9 MB | 3 | 0 | 3 |
+
+Of 287 random lossy product plans, half at twice the load, 45 deferred a copy: 6 delivered more and 5 less, 0.1 points more in the mean of all.
+The relay plans were not replayed. Ranking every copy behind its block's key was rejected: without a fallback, many products share that key.
+
+Of 4,200 other random product plans, 41 more completed after these and concurrent changes, net of ten that no longer did:
+
+| Plans | Cause |
+|---|---|
+| 4 | One is fixed by the rule above. All four complete on some loss seeds only: 11 of 32 now, 6 before. |
+| 3 | A product [exceeds its quota](bugs/quota-excess-loses-product.md) |
+| 1 | That, and the discount of the last round trip: each loses the product by itself |
+| 1 | Reservations are dropped where they favor a minority of a priority's bytes |
+| 1 | Unknown. It completes on 4 of 8 loss seeds instead of all, and no rule above restores it. |
+
 ## Ablation
 
 Each rule was switched off on 5 relay plans with outages, 16 of `congested_plans.py`, 140 feasible plans, 100 seeds of the fault simulation, 18 reported cases,
