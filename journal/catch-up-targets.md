@@ -9,7 +9,7 @@ A mirror on the restored host that its node brings up to date has the same effec
 
 ## Options
 
-Only the last was built.
+Only the last was built at first; [a marker](#restores-under-a-running-daemon) came later.
 
 | Option | Result |
 |---|---|
@@ -33,8 +33,24 @@ other replica is lost before the next commits.
   Its nodes with other mirrors used to continue. With three voters, it waited already.
 - Each `resume` that plans an epoch reads every replica's active log segment twice, and the daemons do so again. One reading of nine
   Halcyon replicas with 2,835 frames took 22 to 37 ms of CPU time. A first start reads nothing.
-- Files that are restored under running nodes pass no such comparison, because no daemon restarts. If a node catches up and
-  another one's mirror is then lost, only clients witness the rollback. That is an [open bug](bugs/restore-without-disk-check.md).
+
+## Restores under a running daemon
+
+No daemon restarts, so [nothing compared the replicas](bugs/restore-without-disk-check.md). Now a store or mirror that lacks a frame
+which its peer has confirmed syncs `control/old-disk` before it catches up. `_has_old_disk` reads that marker as the evidence itself.
+The daemon repeats `check_disk` until all peers answer, records the targets, and deletes the marker. No replica needs a record of its own.
+
+| Option | Result |
+|---|---|
+| The replica waits for `check_disk` | One dead peer would stall the nodes whose mirrors answer. Rejected on paper. |
+| Each other replica's target is its own last frame plus 1 | A mirror passes that number in the middle of a catch-up, and an idle, current store never does. Rejected on paper. |
+| **A marker that the daemon replaces with targets** | Chosen. A catch-up costs two syncs more. |
+
+- An empty or corrupt replica, one of an epoch before the required one, and one that lacks only unconfirmed frames create no marker.
+- Nor does a replica whose target covers the frame, or each catch-up after a restart would make the whole host old again. That misses a
+  second restore, from a backup taken between the check and that catch-up, if the replica has had no confirmed commit since.
+- If a peer is lost before the daemon's check, `resume` without it needs `--force`, although the host's other replicas may be current.
+- A node does not wait for the check. If its mirror was emptied too, it can continue from the backup before another replica finds the disk old.
 
 ## A wrong guess
 

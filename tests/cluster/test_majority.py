@@ -225,9 +225,6 @@ def test_restored_host_fails_the_run_if_a_mirror_is_empty(cluster):
     assert "evidence.forced" in cluster.testbed.run_command("stop", "run", expected_status=1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/restore-without-disk-check.md"
-)
 def test_host_restored_under_its_daemon_is_still_old_after_a_partial_catch_up(cluster):
     cluster.start_run("abc")
     backup = cluster.copy_disk("a", "backup")

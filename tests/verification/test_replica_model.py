@@ -72,7 +72,11 @@ SCHEDULES = {
     "disk check": (SPREAD_MIRRORS, "run; back_up a; crash b +0; restore a; resume run acd"),
     "catch-up targets": (
         SPREAD_MIRRORS,
-        "run; back_up a; restore a +60; crash b; resume run acd",
+        "run; back_up a; restore a +60; kill_nodes a +50; crash b; resume run acd",
+    ),
+    "old-disk marker": (
+        SPREAD_MIRRORS,
+        "run; back_up a; crash b +0; restore_replicas a; resume run acd",
     ),
     "current replica": (TWO_HOSTS, f"{OLD_EPOCH}; resume run a"),
     "newest replica": (TWO_HOSTS, "run; back_up a; restore a"),
@@ -151,6 +155,7 @@ def test_witnessed_rollback_is_not_excused(configuration, text):
         (TWO_HOSTS, "run; back_up a; restore_stores a +0; erase b +0; resume run ab"),
         (TWO_HOSTS, "run; back_up a; back_up b; restore a +0; restore b"),
         (ONE_HOST, "run; back_up a; restore a; resume run a"),
+        (SPREAD_MIRRORS, "run; back_up a; restore a +60; crash b; resume run acd"),
     ],
 )
 def test_rollback_without_a_surviving_witness_is_the_limit(configuration, text):

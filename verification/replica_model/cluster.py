@@ -9,6 +9,7 @@ from typing import NamedTuple, Self
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Vote, VoterState, merge_states
 from lighttime.cluster.host import HostStatus
+from lighttime.cluster.placement import commit_extents
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import DirectoryIdentity, HostEntry, Layout
@@ -64,6 +65,7 @@ class Disk:
     owners: dict[int, Owner] = field(default_factory=dict)
     witnesses: dict[tuple[int, int], WitnessedFrame] = field(default_factory=dict)
     catch_up_targets: dict[int, int] = field(default_factory=dict)
+    has_old_disk_marker: bool = False
 
     def copy_files(self) -> Self:
         return replace(self, **{k: dict(v) for k, v in vars(self).items() if isinstance(v, dict)})
@@ -101,7 +103,15 @@ class Disk:
                     if replicas is self.mirrors and history.confirmed_sequence:
                         sequences.append(history.sequence)
             acknowledged[node] = max(sequences)
-        return CommitExtents(stored, acknowledged, confirmed, dict(self.catch_up_targets))
+        targets = dict(self.catch_up_targets)
+        return CommitExtents(stored, acknowledged, confirmed, targets, self.has_old_disk_marker)
+
+    def mark_if_old(self, node: int, own: History, other: History) -> None:
+        """The steps of `HostServices._mark_disk_if_old`."""
+        layout, target = self.layout, self.catch_up_targets.get(node, 0)
+        min_epoch = layout.epoch if self.served_epoch == layout.epoch else layout.required_epoch
+        if commit_extents.needs_old_disk_marker(own, other.confirmed_sequence, min_epoch, target):
+            self.has_old_disk_marker = True
 
     def list_replicas(self, min_epoch: int) -> list[tuple[int, Replica]]:
         items = (*self.stores.items(), *self.mirrors.items())

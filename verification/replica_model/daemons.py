@@ -38,6 +38,10 @@ class Daemon:
                     if NODE_NAMES[node] not in machine.processes:
                         process = Node(cluster, self._oracle, self._clients, machine, node)
                         machine.processes[NODE_NAMES[node]] = process.run_process()
+                if machine.disk.has_old_disk_marker:
+                    record = (yield from self._open_voters().survey_voters()).record
+                    if record.has_epoch_of(layout):
+                        yield from self._check_disk(record.has_started)
                 voters = self._open_voters() if machine.disk.host == layout.node_hosts[0] else None
                 yield from synchronize_pace(cluster, machine, layout, voters)
                 for _ in range(PEER_CHECK_INTERVAL * machine.has_clock):
@@ -94,9 +98,10 @@ class Daemon:
         machine, layout = self._machine, self._layout
         shared_nodes = commit_extents.list_shared_nodes(layout, machine.disk.host, has_started)
         if not shared_nodes:
+            machine.disk.has_old_disk_marker &= not (layout.is_forced or has_started)
             return True
         min_epoch = layout.epoch if has_started else layout.required_epoch
-        peers = {}
+        had_marker, peers = machine.disk.has_old_disk_marker, {}
         for host, nodes in shared_nodes.items():
             yield
             if not (peer := self._cluster.find_machine(machine, layout.hosts[host])):
@@ -108,6 +113,7 @@ class Daemon:
         sources = peers | {machine.get_name(): own}
         if problem := commit_extents.describe_outdated_store(layout, peers, sources):
             raise StoreError(problem)
+        machine.disk.has_old_disk_marker &= not had_marker
         return True
 
 

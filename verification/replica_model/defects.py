@@ -87,6 +87,7 @@ DEFECTS = {
     "old disk": (commit_extents, "_has_old_disk", lambda *_: False),
     "disk check": (commit_extents, "list_shared_nodes", lambda *_: {}),
     "catch-up targets": (commit_extents, "compute_catch_up_targets", lambda *_: {}),
+    "old-disk marker": (commit_extents, "needs_old_disk_marker", lambda *_: False),
     "current replica": (ReplicaSelection, "_check_currency", lambda _, h, __: h.sequence > 0),
     "newest replica": (History, "is_newer_than", lambda *_: False),
     "replacement": (history, "check_replacement", lambda *_: None),

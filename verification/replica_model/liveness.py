@@ -37,7 +37,7 @@ def _has_only_copy_on_old_disk(machines: list[Machine], min_epoch: int) -> bool:
         others = [
             item for m in machines if m is not machine for item in m.disk.list_replicas(min_epoch)
         ]
-        is_old = any(
+        is_old = machine.disk.has_old_disk_marker or any(
             node == other_node and other.history.confirmed_sequence > replica.history.sequence
             for node, replica in own
             for other_node, other in others

@@ -102,6 +102,8 @@ class Node:
             while (term := self._claim_mirror(machine)) is not None:
                 self._claim = self._claim._replace(term=term + 1)
             mirror = machine.disk.mirrors.get(node, Replica())
+            disk.mark_if_old(node, selection.history, mirror.history)
+            machine.disk.mark_if_old(node, mirror.history, selection.history)
             if selection.is_superseded_by("its mirror", mirror.history, mirror.identity_epoch):
                 yield
                 self._write_replica(self._machine, disk.stores, mirror)
@@ -185,6 +187,7 @@ class Node:
             if self._claim_mirror(machine) is not None:
                 raise FencedError("another incarnation owns its mirror")
             old_history = disk.mirrors.get(node, Replica()).history
+            disk.mark_if_old(node, old_history, store.history)
             histories.check_replacement(old_history, store.history, "its mirror", "the store")
             self._write_replica(machine, disk.mirrors, store)
             yield

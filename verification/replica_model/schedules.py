@@ -16,6 +16,7 @@ HOST_ACTIONS = {
     "kill_nodes": 1,
     "erase": 2,
     "restore": 4,
+    "restore_replicas": 2,
     "restore_stores": 1,
     "swap_addresses": 1,
     "start_copy": 1,
@@ -34,6 +35,7 @@ REQUEST_TYPES = ["Read", "Restore", "Prepare", "Accept", "Learn"]
 # An action of the second kind is inserted somewhere before each one of the first.
 PREREQUISITES = {
     "restore": "back_up",
+    "restore_replicas": "back_up",
     "restore_stores": "back_up",
     "restore_directory": "back_up_directory",
     "list_copy": "start_copy",
@@ -42,6 +44,7 @@ EPOCH_ACTION_SETS = [
     ["resume", "partition", "restore"],
     ["resume", "partition", "erase"],
     ["resume", "crash", "restore"],
+    ["resume", "crash", "boot", "restore_replicas"],
     ["resume", "partition", "pause", "unpause"],
     ["resume", "partition", "pause", "unpause", "restore", "erase"],
     ["resume", "partition", "restore", "lose_directory"],

@@ -166,6 +166,18 @@ class Simulation:
             self._replace_disk(self.get_machine(name), self._backups[name])
             self.oracle.record_restore(self.get_machine(name))
 
+    def restore_replicas(self, name: str) -> None:
+        """Restore all replicas from a backup of the same epoch, under a running daemon."""
+        backup, machine = self._backups.get(name), self.get_machine(name)
+        if backup and backup.layout and backup.layout == machine.disk.layout:
+            self.kill_nodes(name)
+            machine.processes = dict(machine.processes)  # each mirror session notices, and ends
+            disk, files = machine.disk, backup.copy_files()
+            disk.stores, disk.mirrors = files.stores, files.mirrors
+            disk.watermarks = files.watermarks
+            self.oracle.record_disk_fault(machine, is_old_copy=True)
+            self.oracle.record_restore(machine)
+
     def restore_stores(self, name: str) -> None:
         """Restore only the stores and their watermarks, and kill the nodes before they notice."""
         if (backup := self._backups.get(name)) and (machine := self.get_machine(name)).disk.layout:

@@ -105,6 +105,7 @@ class HostState:
         self.finished_path = self.control_directory / "finished"  # they close at the plan's end
         self.served_path = self.control_directory / "served.json"  # see `Host.record_service`
         self.catch_up_path = self.control_directory / "catch-up.json"  # exists after a restore
+        self.old_disk_path = self.control_directory / "old-disk"  # see `needs_old_disk_marker`
         self.removed_path = self.control_directory / "removed"  # exists once stores are deleted
         self.collector_path = self.control_directory / "collector.json"  # see `ClaimMailboxes`
         self.failure_path = self.control_directory / "failure.json"

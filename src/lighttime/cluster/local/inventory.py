@@ -4,6 +4,8 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
@@ -81,7 +83,7 @@ def read_commit_extents(
     assignment = state.read_assignment()
     if assignment is None:
         return CommitExtents()
-    extents = CommitExtents({}, {}, {}, state.read_catch_up_targets())
+    extents = CommitExtents({}, {}, {})
     for node in range(len(assignment.layout.node_names)) if nodes is None else nodes:
         paths = (
             get_watermark_path(state.directory, node),
@@ -99,7 +101,10 @@ def read_commit_extents(
             extents.confirmed[node] = max(sequence, extents.confirmed.get(node, 0))
             sequence = frame.sequence if is_mirror and sequence else sequence
             extents.acknowledged[node] = max(sequence, extents.acknowledged[node])
-    return extents
+    # The marker is created before a replica catches up, and deleted after the targets are written.
+    has_marker = state.old_disk_path.exists()
+    targets = state.read_catch_up_targets()
+    return replace(extents, catch_up_targets=targets, has_old_disk_marker=has_marker)
 
 
 def _list_replicas(

@@ -5,9 +5,11 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from itertools import chain
+from pathlib import Path
 
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import hold_file_lock
+from lighttime.cluster.placement.commit_extents import needs_old_disk_marker
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.cluster.placement.witnesses import (
     has_mirror_server,
@@ -33,10 +35,12 @@ from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.frame_log import sync_frame_directory
 from lighttime.emulator.sync.table import SyncTable
+from lighttime.plan.file_system import sync_path
 from lighttime.plan.memory import retain_freed_memory
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.file_io import create_directory, create_entry
+from lighttime.store.history import History
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
 from lighttime.store.layout import WATERMARK_NAME, get_watermark_path, has_files
@@ -143,8 +147,22 @@ class HostServices:
         state, layout = self._state, self._layout
         host_name = layout.get_host_name(self._host)
         serve_mirrors(
-            state.runtime_directory, state.mirror_directory, self._key, layout.epoch, host_name
+            state.runtime_directory,
+            state.mirror_directory,
+            self._key,
+            layout.epoch,
+            host_name,
+            self._mark_disk_if_old,
         )
+
+    def _mark_disk_if_old(self, node: int, history: History, confirmed_sequence: int) -> None:
+        layout, state = self._layout, self._state
+        has_served = state.read_served_epoch() == layout.epoch
+        min_epoch = layout.epoch if has_served else layout.required_epoch
+        target = state.read_catch_up_targets().get(node, 0)
+        if needs_old_disk_marker(history, confirmed_sequence, min_epoch, target):
+            create_entry(state.old_disk_path, Path.touch)
+            sync_path(state.control_directory)
 
     def _is_store_disposable(self, node: int) -> bool:
         """In a paced run, only the store's own identity can show that it has served no client."""
@@ -207,6 +225,7 @@ class HostServices:
                 report_error=partial(self._state.record_mirror_error, node),
                 report_progress=report_progress,
                 is_stopping=lambda: status[STATUS_STOP] != 0,
+                report_comparison=self._mark_disk_if_old,
             )
         host_name = layout.get_host_name(self._host)
         is_disposable = self._is_store_disposable(node)

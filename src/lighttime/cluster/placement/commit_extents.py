@@ -8,6 +8,7 @@ from collections.abc import Collection
 import msgspec
 
 from lighttime.cluster.placement.layout import Layout
+from lighttime.store.history import History
 
 
 class CommitExtents(msgspec.Struct, frozen=True):
@@ -17,11 +18,22 @@ class CommitExtents(msgspec.Struct, frozen=True):
     acknowledged: dict[int, int] = {}  # the last on which a client or a neighbor may rely
     confirmed: dict[int, int] = {}  # the last that was durable on all replicas
     catch_up_targets: dict[int, int] = {}  # see `compute_catch_up_targets`
+    has_old_disk_marker: bool = False  # see `needs_old_disk_marker`
+
+
+def needs_old_disk_marker(own: History, confirmed: int, min_epoch: int, target: int) -> bool:
+    """Return whether catching up with frame `confirmed` would erase the evidence of an old disk.
+
+    `own` is the replica's history, and `target` its catch-up target. The marker then stands for
+    that evidence until the host has read all its peers and recorded new targets.
+    """
+    is_complete = own.sequence > 0 and own.get_epoch() >= min_epoch
+    return is_complete and confirmed > max(own.sequence, target)
 
 
 def _has_old_disk(own: CommitExtents, others: Collection[CommitExtents]) -> bool:
     """One replica that lacks a confirmed frame shows that all of its host's may be outdated."""
-    return any(
+    return own.has_old_disk_marker or any(
         sequence > own.stored.get(node, sequence)
         for item in others
         for node, sequence in item.confirmed.items()

@@ -1,4 +1,4 @@
-"""The comparison of a host's replicas with the other ones, before any of them can catch up."""
+"""The comparison of a host's replicas with the other ones, which records an old disk."""
 
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.durable_files import write_record
@@ -23,9 +23,12 @@ def check_disk(
     layout, state = assignment.layout, host.state
     shared_nodes = list_shared_nodes(layout, assignment.host, record.has_started)
     if not shared_nodes:
+        if layout.is_forced or record.has_started:
+            state.old_disk_path.unlink(missing_ok=True)
         return []
     host_nodes = {layout.get_host_name(peer): nodes for peer, nodes in shared_nodes.items()}
     min_epoch = layout.epoch if record.has_started else layout.required_epoch
+    had_marker = state.old_disk_path.exists()  # a later one needs later answers
     peers = voters.read_commit_extents(host_nodes, min_epoch)
     if silent_names := sorted(host_nodes.keys() - peers.keys()):
         return [
@@ -41,4 +44,6 @@ def check_disk(
         problem = describe_outdated_store(layout, peers, sources)
         if problem and state.read_assignment() == assignment:
             state.record_failure(problem)
+        if had_marker and not problem:
+            state.old_disk_path.unlink(missing_ok=True)
     return []

@@ -138,6 +138,7 @@ class RunRegistry:
                 with host.lock:
                     if not self._closed.is_set():
                         host.restart_supervisor()
+                self._check_marked_disk(host)
                 if time.monotonic() >= peer_check_time and self._consult_peers(host):
                     peer_check_time = time.monotonic() + _PEER_CHECK_INTERVAL_S
             except (OSError, InputError, RunError) as error:
@@ -216,6 +217,14 @@ class RunRegistry:
                 *(layout.run_id, layout.epoch, "; ".join(missing_voters)),
             )
             host.missing_voters = missing_voters
+
+    def _check_marked_disk(self, host: VotingHost) -> None:
+        """Replace the old-disk marker with catch-up targets, if all peers answer."""
+        if host.state.old_disk_path.exists() and (assignment := host.state.read_assignment()):
+            with self._open_voters(host, assignment) as voters:
+                record = voters.survey_voters().record
+                if record.has_epoch_of(assignment.layout):
+                    check_disk(host, assignment, record, voters)
 
     def _consult_peers(self, host: VotingHost) -> bool:
         """Learn from the other hosts what a launcher, which may be dead, would say.

@@ -63,6 +63,7 @@ class MirrorClient(SessionClient):
         report_error: Callable[[str], None] = lambda _: None,
         report_progress: Callable[[], None] = lambda: None,
         is_stopping: Callable[[], bool] = lambda: False,
+        report_comparison: protocol.ComparisonCallback = lambda *_: None,
     ) -> None:
         super().__init__(f"the mirror session of node {node}", key, run_id, report_error)
         self._address = address
@@ -73,6 +74,7 @@ class MirrorClient(SessionClient):
         self._epoch = epoch
         self._report_progress = report_progress
         self._is_stopping = is_stopping
+        self._report_comparison = report_comparison
         self._is_streaming = False  # guarded by the writer's `replica_lock`
         # A replica lacks these, and the other one may only have been unable to read them.
         self._incomplete_pieces: set[Piece] = set()
@@ -138,9 +140,16 @@ class MirrorClient(SessionClient):
         return f"the mirror of node {self._node} on host {host}"
 
     def _open_mirror(
-        self, connection: BlockingConnection, host: str, term: int, progress: _SessionProgress
+        self,
+        connection: BlockingConnection,
+        host: str,
+        term: int,
+        confirmed_sequence: int,
+        progress: _SessionProgress,
     ) -> protocol.Opened | protocol.TermRejected:
-        request = protocol.Open(self._run_id, self._node, host, self._epoch, term, self._nonce)
+        request = protocol.Open(
+            self._run_id, self._node, host, self._epoch, term, self._nonce, confirmed_sequence
+        )
         send_message(connection, request)
         while isinstance(reply := receive_message(connection), protocol.Verifying):
             progress.record_step()
@@ -156,11 +165,15 @@ class MirrorClient(SessionClient):
         connection: BlockingConnection,
     ) -> None:
         progress.step_count = 0
+        own = state.selection.history
         while isinstance(
-            reply := self._open_mirror(connection, host, state.term, progress),
+            reply := self._open_mirror(
+                connection, host, state.term, own.confirmed_sequence, progress
+            ),
             protocol.TermRejected,
         ):
             state.term = reply.term + 1
+        self._report_comparison(self._node, own, reply.history.confirmed_sequence)
         name = self._describe_mirror(host)
         if state.selection.is_superseded_by(name, reply.history, reply.identity_epoch):
             send_message(connection, protocol.Fetch())
@@ -180,7 +193,9 @@ class MirrorClient(SessionClient):
     ) -> None:
         """Update the mirror, then process its acknowledgements until the connection fails."""
         progress.step_count = 0
-        opened = self._open_mirror(connection, self._address.host, writer.term, progress)
+        opened = self._open_mirror(
+            connection, self._address.host, writer.term, writer.replica.confirmed_sequence, progress
+        )
         if isinstance(opened, protocol.TermRejected):
             raise FencedError(f"another incarnation of node {self._node} has taken over its mirror")
         with writer.replica_lock:

@@ -1,6 +1,6 @@
 """The messages between a node and its mirror or witness. See docs/storage.md."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Final
 
 import msgspec
@@ -17,6 +17,9 @@ MIRROR_SERVICE: Final = "mirror"
 UNACKNOWLEDGED_TIMEOUT_SECONDS: Final = 10.0
 CHUNK_SIZE: Final = MAX_MESSAGE_SIZE // 4
 
+# Called before a replica can catch up, with its node, its history and its peer's confirmed frame.
+ComparisonCallback = Callable[[int, History, int], None]
+
 
 class _Message(msgspec.Struct, array_like=True, tag=True):
     pass
@@ -31,6 +34,7 @@ class Open(_Message):
     epoch: Offset
     term: Offset
     nonce: Offset
+    confirmed_sequence: Offset = 0  # of the node's store
 
 
 class TermRejected(_Message):

@@ -61,7 +61,12 @@ _logger: Final = logging.getLogger(__name__)
 
 
 def serve_mirrors(
-    socket_directory: Path, mirror_directory: Path, key: bytes, epoch: int, host: str
+    socket_directory: Path,
+    mirror_directory: Path,
+    key: bytes,
+    epoch: int,
+    host: str,
+    report_comparison: protocol.ComparisonCallback = lambda *_: None,
 ) -> NoReturn:
     """Serve the connections that the gateway forwards, and refuse epochs below `epoch`.
 
@@ -87,7 +92,9 @@ def serve_mirrors(
                 listener.close()
                 os.close(parent_write_fd)
                 threading.Thread(target=_exit_with_parent, args=(parent_read_fd,)).start()
-                _serve_connection(stream, handshake_fd, mirror_directory, key, epoch, host)
+                _serve_connection(
+                    stream, handshake_fd, mirror_directory, key, epoch, host, report_comparison
+                )
             except Exception as error:
                 _log_failure(mirror_directory, error)
             finally:
@@ -111,7 +118,13 @@ def _exit_with_parent(parent_read_fd: int) -> None:
 
 
 def _serve_connection(
-    stream: socket.socket, handshake_fd: int, directory: Path, key: bytes, epoch: int, host: str
+    stream: socket.socket,
+    handshake_fd: int,
+    directory: Path,
+    key: bytes,
+    epoch: int,
+    host: str,
+    report_comparison: protocol.ComparisonCallback,
 ) -> None:
     with contextlib.suppress(PeerClosedError), BlockingConnection(stream, key) as connection:
         os.close(handshake_fd)
@@ -129,7 +142,8 @@ def _serve_connection(
             if isinstance(request, protocol.OpenWitness):
                 serve_witness(connection, directory, request, epoch)
             directory /= str(request.node)
-            with contextlib.closing(_Session(connection, directory, epoch)) as session:
+            session = _Session(connection, directory, epoch, report_comparison)
+            with contextlib.closing(session):
                 session.serve_requests(request)
         except PeerClosedError:
             raise
@@ -166,7 +180,14 @@ class _Session:
     and only while it names this session, which fences the sessions of earlier incarnations.
     """
 
-    def __init__(self, connection: BlockingConnection, directory: Path, min_epoch: int) -> None:
+    def __init__(
+        self,
+        connection: BlockingConnection,
+        directory: Path,
+        min_epoch: int,
+        report_comparison: protocol.ComparisonCallback,
+    ) -> None:
+        self._report_comparison = report_comparison
         self._connection = connection
         self._directory = directory
         self._min_epoch = min_epoch
@@ -262,6 +283,7 @@ class _Session:
         if term is not None:
             send_message(self._connection, protocol.TermRejected(term))
             return False
+        self._report_comparison(request.node, history, request.confirmed_sequence)
         self._owner = _OWNER.pack(_OWNER_MAGIC, *claim, secrets.randbits(64))
         file_io.write_range(self._owner_fd, 0, self._owner)
         file_io.sync_file(self._owner_fd)
