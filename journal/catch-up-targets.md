@@ -44,13 +44,14 @@ The daemon repeats `check_disk` until all peers answer, records the targets, and
 |---|---|
 | The replica waits for `check_disk` | One dead peer would stall the nodes whose mirrors answer. Rejected on paper. |
 | Each other replica's target is its own last frame plus 1 | A mirror passes that number in the middle of a catch-up, and an idle, current store never does. Rejected on paper. |
-| **A marker that the daemon replaces with targets** | Chosen. A catch-up costs two syncs more. |
+| A marker, and an immediate catch-up | A restored mirror caught up and confirmed commits, and its node's host was lost before the daemon's check. `resume` refused a current copy. |
+| **A marker, and a wait of up to 5 s for the daemon's check** | Chosen. Safety depends only on the marker. |
 
 - An empty or corrupt replica, one of an epoch before the required one, and one that lacks only unconfirmed frames create no marker.
 - Nor does a replica whose target covers the frame, or each catch-up after a restart would make the whole host old again. That misses a
   second restore, from a backup taken between the check and that catch-up, if the replica has had no confirmed commit since.
 - If a peer is lost before the daemon's check, `resume` without it needs `--force`, although the host's other replicas may be current.
-- A node does not wait for the check. If its mirror was emptied too, it can continue from the backup before another replica finds the disk old.
+- A node that sees no evidence does not wait. If its mirror was emptied too, it can continue from the backup before another replica finds the disk old.
 
 ## A wrong guess
 

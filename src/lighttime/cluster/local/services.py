@@ -1,11 +1,13 @@
 """The bodies of the processes that a supervisor forks."""
 
 import os
+import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from itertools import chain
 from pathlib import Path
+from typing import Final
 
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import hold_file_lock
@@ -47,6 +49,9 @@ from lighttime.store.layout import WATERMARK_NAME, get_watermark_path, has_files
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
+
+_DISK_CHECK_TIMEOUT_S: Final = 5.0
+_DISK_CHECK_POLL_INTERVAL_S: Final = 0.05
 
 
 class HostServices:
@@ -163,6 +168,10 @@ class HostServices:
         if needs_old_disk_marker(history, confirmed_sequence, min_epoch, target):
             create_entry(state.old_disk_path, Path.touch)
             sync_path(state.control_directory)
+            # Until `check_disk` deletes the marker, the loss of any peer needs `resume --force`.
+            deadline = time.monotonic() + _DISK_CHECK_TIMEOUT_S
+            while state.old_disk_path.exists() and time.monotonic() < deadline:
+                time.sleep(_DISK_CHECK_POLL_INTERVAL_S)
 
     def _is_store_disposable(self, node: int) -> bool:
         """In a paced run, only the store's own identity can show that it has served no client."""
