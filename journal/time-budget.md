@@ -45,3 +45,24 @@ nodes wait for a hub, which has more work, or on `constellation` for whichever n
 **What follows.** The nodes mostly wait for each other, and a grant costs five times its events. 0.3.0 is as fast on six hours, so half of
 its time is about 265 s, which leaves a scheduler only a quarter above the limit. It needs fewer and cheaper events at the hubs as well as cheaper wake-ups. Start-up leaves
 four fifths of the cores idle, and is a third of a six-hour run.
+
+## After the changes to the scheduler, the build, the sizes and the heap
+
+Plan seconds per wall second in the second plan hour, single samples of `benchmarks/synchronization.py`, and the whole command for six hours (seed 303, median of three):
+
+| | `multihomed` | `constellation` | `mars-relay` |
+|---|---|---|---|
+| Speed: 28627833, 3132bb6 | 1,042x, 1,432x | 850x, 1,051x | 1,008x, 638x |
+| Proportional set size, GB | 9.3, 4.9 | 11.3, 7.3 | 9.8, 5.7 |
+| Six hours: 28627833, 4b266d6 | 27.7 s, 27.4 s | | 38.7 s, 37.6 s |
+
+The loss on `mars-relay` came from a [deleted routing rule](whole-products.md), and is fixed in two steps, of which 4b266d6 has the first.
+**The six-hour runs gained nothing,** although their CPU time fell by a tenth. We had expected about a fifth from the samples. Start-up and audit
+are over a third of such a run, and the first page discards fall into its replay; which of these absorbs the gain was not measured.
+
+| One run, seed 302 | Wall time, s | Replayed at, s | Cores: user, idle | Furthest behind | Grants, millions; µs each |
+|---|---|---|---|---|---|
+| `imaging`, a week | 297 | 290 | 35%, 61% | `hub1`, 38%; it uses 223 s of CPU | 7.8; 399 |
+| `campaign`, 39 of 780 days | 79 | 77 | 14%, 85% | Two rovers, 41% | 1.2; 244 |
+
+One hub binds `imaging`. The eleven nodes of `campaign` wait for each other: a whole one would take about 1,500 s.
