@@ -278,6 +278,7 @@ def test_open_mirrors_beside_a_stop_marker_cannot_rule_out_a_collection(cluster,
 
     # The mirrors return without their last frames, as they also do if those are damaged.
     shutil.rmtree(cluster.run_directory)
+    cluster.daemons["a"].cut_power()  # or else the restored host b can learn the epoch from it
     cluster.replace_disk("b", mirror_backup)
     cluster.replace_disk("a", tmp_path / "backup")
     cluster.testbed.run_command("resume", "run", *options)
