@@ -12,6 +12,7 @@ from lighttime.emulator.loss import create_link_loss
 from lighttime.emulator.overtaking import OvertakingTracker
 from lighttime.plan.constants import NEVER
 from lighttime.plan.cursor import ContactCursor
+from lighttime.plan.delay_steps import compute_max_delay_drop
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import Burst, DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import Batch
@@ -112,6 +113,8 @@ class Channel(Radio):
         self._peer_downtimes = downtimes or None
         is_virtual = run_config.payload_mode == "virtual" and run_config.speed is None
         self._max_frame_size = MAX_VIRTUAL_FRAME_SIZE if is_virtual else MAX_FRAME_SIZE
+        self._has_linear_delays: bool = run_config.plan.has_linear_delays
+        self._latest_frame_time = 0  # only with linear delays
         self._burst: Burst | None = None
         # The linked list of the current burst's frames that are still to emit.
         self._next_frame: _PlannedFrame | None = None
@@ -283,6 +286,10 @@ class Channel(Radio):
         end = burst.get_start_time(planned.end)
         # After a preemption the last surviving segment, which is plain data, may lie in the past.
         time = max(end + delay + self._processing_delay, earliest)
+        if self._has_linear_delays:
+            if 0 < self._latest_frame_time - time <= compute_max_delay_drop(delay):
+                time = self._latest_frame_time
+            self._latest_frame_time = time
         ranges, charge = _NO_RANGES, 0
         if isinstance(transmission, DataTransmission):
             ranges = transmission.ranges

@@ -6,6 +6,7 @@ from lighttime.emulator.loss import create_link_loss
 from lighttime.links.records import IN_FLIGHT, LOST, NO_CONTACT, OUTAGE, QUEUE_FULL, Transit
 from lighttime.plan.constants import NEVER, NORMAL
 from lighttime.plan.cursor import ContactCursor, compute_airtime
+from lighttime.plan.delay_steps import compute_max_delay_drop
 from lighttime.protocol.ltp.layout import Burst, Transmission
 from lighttime.protocol.ltp.messages import Segment
 from lighttime.scenario.run_config import RunConfig
@@ -24,6 +25,8 @@ class DatagramChannel:
         self._actual = ContactCursor(run_config.actual, link)
         self._loss = create_link_loss(run_config, link)
         self._busy_until = 0
+        self._has_linear_delays = plan.has_linear_delays
+        self._latest_due_time = 0
         self._downtimes = [
             (crash.time, crash.time + crash.downtime, crash.node != plan.link_source.item(link))
             for crash in run_config.crashes
@@ -62,4 +65,8 @@ class DatagramChannel:
         transmission = Transmission(0, NORMAL, 0, _OPAQUE_SEGMENT, size)
         if self._loss.find_lost_segments(actual, Burst(transmission, start, actual.rate), 0, 1):
             return transit, LOST, NEVER
+        if self._has_linear_delays:
+            if 0 < self._latest_due_time - due_time <= compute_max_delay_drop(actual.delay):
+                due_time = self._latest_due_time
+            self._latest_due_time = due_time
         return transit, IN_FLIGHT, due_time

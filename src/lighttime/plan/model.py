@@ -4,9 +4,9 @@ Nodes, links and flows are identified by their index. Times are nanoseconds of p
 are bit/s and sizes are bytes.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
-from typing import Final
+from typing import Annotated, Final
 
 import msgspec
 import numpy as np
@@ -27,9 +27,12 @@ class Node(msgspec.Struct, frozen=True):
     number: int
     storage_bytes: int = UNLIMITED
     transit: bool = True  # whether it forwards other nodes' bundles
-    antennas: int | None = None  # the most neighbors that it serves at once on intermittent links
+    # For intermittent links: a count for all link types, or separate counts by link type pattern.
+    antennas: int | dict[str, int] | None = None
     input_buffer_size: int = 0  # set by `assign_input_buffers`, as is the count
     input_buffer_count: int = 0
+    receivers_per_antenna: int = 1  # the neighbors that an antenna serves; it transmits to one
+    site: str | None = None  # shared by the nodes that have the same outages; None is `name`
 
     @property
     def bundle_capacity(self) -> int:
@@ -37,6 +40,14 @@ class Node(msgspec.Struct, frozen=True):
         if self.storage_bytes >= UNLIMITED:
             return self.storage_bytes
         return self.storage_bytes - self.input_buffer_count * self.input_buffer_size
+
+
+class LinkType(msgspec.Struct, frozen=True):
+    """What the loader has applied to the contacts of a link type."""
+
+    # The share of the files' rate that framing and coding leave to LTP.
+    efficiency: Annotated[float, msgspec.Meta(gt=0, le=1, extra={"unit": "probability"})] = 1.0
+    loss: Annotated[float, msgspec.Meta(ge=0, le=1, extra={"unit": "probability"})] = 0.0
 
 
 class Endpoint(msgspec.Struct, frozen=True):
@@ -304,6 +315,8 @@ class Plan:
     # By source, the most fragments of a submission whose overhead may take an endpoint's last free
     # storage. A run saves them with the backlog that was checked. Empty up to release 0.3.0: all 1.
     fragment_count_limits: tuple[int, ...] = ()
+    type_properties: dict[str, LinkType] = field(default_factory=dict)  # by name in `link_types`
+    has_linear_delays: bool = False  # a drop within `compute_max_delay_drop` reorders no segment
 
     def get_scheduled_plan(self) -> "Plan":
         """Return this plan with its contacts as scheduled."""

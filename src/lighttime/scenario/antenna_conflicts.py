@@ -9,7 +9,7 @@ import numpy as np
 
 from lighttime.plan.model import ContactTable, IntArray, Plan, Schedule
 from lighttime.scenario.antennas import (
-    AntennaPool,
+    create_antennas,
     find_delay_ranges,
     find_limited_ends,
     reserve_antennas,
@@ -31,7 +31,8 @@ class _Allocation:
         self._ends = np.array([plan.link_source, plan.link_destination])
         self._is_limited = find_limited_ends(plan, schedule.wired_links)
         self._is_limited &= np.isin(self._ends, nodes)
-        self._pools = [AntennaPool(node.antennas or 0) for node in plan.nodes]
+        self._link_types = plan.link_type
+        self._antennas = create_antennas(plan)
 
     def find_blocked_time(
         self, table: ContactTable, side: int, min_delays: IntArray, max_delays: IntArray
@@ -44,12 +45,13 @@ class _Allocation:
         order = np.argsort(table.start + min_delays, kind="stable")
         order = order[self._is_limited[side, table.link[order]]]
         nodes, peers = self._ends[side, table.link], self._ends[1 - side, table.link]
-        columns = table.start, table.end, nodes, peers, min_delays - acquisition_times, max_delays
+        types, shifts = self._link_types[table.link], (min_delays - acquisition_times, max_delays)
+        columns = table.start, table.end, nodes, types, peers, *shifts
         windows = []
-        for index, start, end, node, peer, min_shift, max_shift in zip(
+        for index, start, end, node, link_type, *use in zip(
             order.tolist(), *(column[order].tolist() for column in columns), strict=True
         ):
-            uses = [(self._pools[node], peer, min_shift, max_shift)]
+            uses = self._antennas[node].list_uses(link_type, side == 0, *use)
             windows += [(index, *window) for window in reserve_antennas(uses, start, end)]
         return select_windows(table, table, windows)
 

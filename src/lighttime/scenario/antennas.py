@@ -6,7 +6,8 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.constants import SECOND
-from lighttime.plan.model import ContactTable, IntArray, Plan
+from lighttime.plan.model import ContactTable, IntArray, Node, Plan
+from lighttime.plan.overrides import WILDCARD, compute_specificity, matches_pattern
 from lighttime.scenario.intervals import clip_to_windows, find_passes
 
 _MAX_WIRED_DELAY: Final = SECOND
@@ -50,9 +51,43 @@ class AntennaPool:
         return intervals
 
 
-def reserve_antennas(
-    uses: list[tuple[AntennaPool, int, int, int]], start: int, end: int
-) -> list[Interval]:
+AntennaUse = tuple[AntennaPool, int, int, int]
+
+
+def find_antenna_key(node: Node, link_type: str) -> tuple[str, int]:
+    """Return the key of the antennas of `node` for `link_type`, and their count; 0 is unlimited."""
+    if not isinstance(node.antennas, dict):
+        return WILDCARD, node.antennas or 0
+    keys = [key for key in reversed(node.antennas) if matches_pattern(key, link_type)]
+    key = max(keys, key=lambda key: (key == link_type, compute_specificity(key)), default="")
+    return key, node.antennas.get(key, 0)
+
+
+class NodeAntennas:
+    """The pools of one node: for each key of its `antennas`, its receivers and transmitters."""
+
+    def __init__(self, node: Node, link_types: list[str]) -> None:
+        self._pools: list[list[AntennaPool]] = []  # by link type; the transmitters' pool is second
+        pools_by_key: dict[str, list[AntennaPool]] = {}
+        for key, count in (find_antenna_key(node, name) for name in link_types):
+            sizes = dict.fromkeys((count * node.receivers_per_antenna, count))
+            pools = [AntennaPool(size) for size in sizes if size]
+            self._pools.append(pools_by_key.setdefault(key, pools))
+
+    def list_uses(
+        self, link_type: int, transmits: bool, peer: int, min_shift: int = 0, max_shift: int = 0
+    ) -> list[AntennaUse]:
+        pools = self._pools[link_type][: 1 + transmits]
+        return [(pool, peer, min_shift, max_shift) for pool in pools]
+
+
+def create_antennas(plan: Plan) -> dict[int, NodeAntennas]:
+    """Return the free antennas of the nodes that have a limit."""
+    nodes = enumerate(plan.nodes)
+    return {index: NodeAntennas(node, plan.link_types) for index, node in nodes if node.antennas}
+
+
+def reserve_antennas(uses: list[AntennaUse], start: int, end: int) -> list[Interval]:
     """Reserve the parts of `start:end` for which all `uses` have an antenna; return the others.
 
     A use is a pool, a peer, and the least and greatest shift from `start:end` to the pool's time.
@@ -92,10 +127,21 @@ def find_wired_links(plan: Plan) -> IntArray:
     return np.flatnonzero(durations >= plan.min_permanent_duration)
 
 
+def _number_antennas(plan: Plan) -> IntArray:
+    """Return a number for the antennas at each link's source and destination; 0 is unlimited."""
+    numbers = np.zeros((len(plan.nodes), len(plan.link_types)), np.int64)
+    for index, node in enumerate(plan.nodes):
+        if node.antennas:
+            keys = [find_antenna_key(node, name) for name in plan.link_types]
+            numbers[index] = [keys.index(key) + 1 if key[1] else 0 for key in keys]
+    ends = np.array([plan.link_source, plan.link_destination])
+    return np.asarray(numbers[ends, plan.link_type])
+
+
 def find_limited_ends(plan: Plan, wired_links: IntArray) -> np.ndarray:
     """Return whether each link needs a counted antenna: at its source, and at its destination."""
     ends = np.array([plan.link_source, plan.link_destination])
-    is_limited: np.ndarray = np.array([bool(node.antennas) for node in plan.nodes])[ends]
+    is_limited: np.ndarray = _number_antennas(plan) > 0
     is_limited[:, wired_links] &= ~np.isin(ends[:, wired_links], np.delete(ends, wired_links, 1))
     return is_limited
 
@@ -120,20 +166,25 @@ def find_blocked_time(plan: Plan, wired_links: IntArray) -> ContactTable:
     is_limited = find_limited_ends(plan, wired_links)[:, passes.link]
     ends = np.array([plan.link_source, plan.link_destination])[:, passes.link]
     pairs = ends.min(axis=0) * len(plan.nodes) + ends.max(axis=0)
+    numbers = _number_antennas(plan)[:, passes.link]
+    for number in np.where(ends[0] < ends[1], numbers, numbers[::-1]):
+        pairs = pairs * (len(plan.link_types) + 1) + number  # other antennas make another track
     shifts = np.where(is_limited[0], 0, min_delays)
     track_starts = _find_track_starts(pairs, passes.start + shifts, passes.end + shifts)
     order = np.lexsort((passes.start, pairs, track_starts))
     order = order[is_limited[:, order].any(axis=0)]
-    columns = track_starts, passes.start, passes.end, min_delays, max_delays, *ends, *is_limited
+    columns = track_starts, passes.start, passes.end, plan.link_type[passes.link], *ends
+    columns += *is_limited, min_delays, max_delays
 
-    pools = [AntennaPool(node.antennas or 0) for node in plan.nodes]
+    antennas = create_antennas(plan)
     windows: list[tuple[int, int, int]] = []
     for index, *row in zip(
         order.tolist(), *(item[order].tolist() for item in columns), strict=True
     ):
-        track_start, start, end, min_delay, max_delay, source, destination, sends, receives = row
-        uses = [(pools[source], destination, 0, 0)] * sends
-        uses += [(pools[destination], source, min_delay, max_delay)] * receives
+        track_start, start, end, link_type, source, destination, sends, receives, *delays = row
+        uses = antennas[source].list_uses(link_type, True, destination) if sends else []
+        if receives:
+            uses += antennas[destination].list_uses(link_type, False, source, *delays)
         for pool, *_ in uses:
             pool.discard_neighbors(track_start)
         windows += [(index, *window) for window in reserve_antennas(uses, start, end)]

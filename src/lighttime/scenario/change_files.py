@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, Final
 
@@ -35,6 +36,7 @@ from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE, ContactList
 from lighttime.scenario.contact_times import ContactAligner, replace_dates
 from lighttime.scenario.formats.reader import read_contacts
 from lighttime.scenario.formats.times import describe_plan_time, shift_times
+from lighttime.scenario.link_types import apply_link_types
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.pass_losses import list_loss_warnings
 from lighttime.scenario.products import check_product_rule, count_matches
@@ -70,6 +72,20 @@ def _choose_link_type(plan: Plan, source: int, destination: int, name: str) -> i
     return int(types[0])
 
 
+def resolve_link_types(contacts: ContactList, plan: Plan) -> ContactList:
+    """Index `contacts` by the link types of `plan`, or raise `InputError` with all problems."""
+    problems, indexes = [*contacts.problems], []
+    choose_type = cache(partial(_choose_link_type, plan))
+    columns = contacts.source.tolist(), contacts.destination.tolist(), contacts.link_type.tolist()
+    for row, (source, destination, link_type) in enumerate(zip(*columns, strict=True)):
+        try:
+            indexes.append(choose_type(source, destination, contacts.link_types[link_type]))
+        except InputError as error:
+            problems.append(f"{contacts.locate_row(row)}: {error}")
+    raise_problems(problems)
+    return replace(contacts, link_types=plan.link_types, link_type=np.array(indexes, np.int64))
+
+
 def read_contact_list(path: Path, scenario: Scenario) -> ContactList:
     """Read a plan file as the scenario reads its own, in plan times and on its node indexes.
 
@@ -86,21 +102,17 @@ def read_contact_list(path: Path, scenario: Scenario) -> ContactList:
 
 def list_new_contacts(contacts: ContactList, plan: Plan) -> list[NewContact]:
     """Convert each row of a result of `read_contact_list`, or raise `InputError`."""
-    problems, rows = [*contacts.problems], []
+    if contacts.has_linear_delays and not plan.has_linear_delays:
+        raise InputError(
+            f"{contacts.path}:1: a delay changes over a contact, but none of the scenario's does; "
+            "set `linear_delays = true` in scenario.toml"
+        )
+    contacts = apply_link_types(resolve_link_types(contacts, plan), plan.type_properties)
     times = contacts.acquisition_time
     times = np.full_like(contacts.start, UNSTATED) if times is None else times
     columns = contacts.source, contacts.destination, contacts.link_type, contacts.start
     columns += contacts.end.clip(max=plan.end), contacts.rate, contacts.delay, contacts.loss, times  # type: ignore[assignment]
-    for row, (source, destination, link_type, *values) in enumerate(
-        zip(*(column.tolist() for column in columns), strict=True)
-    ):
-        try:
-            link_type = _choose_link_type(plan, source, destination, contacts.link_types[link_type])
-            rows.append(NewContact(source, destination, link_type, *values))
-        except InputError as error:
-            problems.append(f"{contacts.locate_row(row)}: {error}")
-    raise_problems(problems)
-    return rows
+    return list(map(NewContact, *(column.tolist() for column in columns)))
 
 
 def _describe_added_contacts(base: Plan, changed: Plan, contacts: list[NewContact]) -> list[str]:

@@ -11,6 +11,7 @@ from lighttime.plan.units import describe_duration, format_count, format_duratio
 from lighttime.scenario.contact_list import ContactList, build_plan, move_to_links
 from lighttime.scenario.formats.times import MAX_PLAN_TIME, describe_plan_time
 from lighttime.scenario.intervals import clip_to_windows, find_passes
+from lighttime.scenario.linear_delays import list_delay_failures
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.schema import MAX_RATE
 
@@ -123,6 +124,7 @@ def _find_row_problems(contacts: ContactList) -> list[tuple[int, str]]:
         "the delay must be from 0 to 10 years": (contacts.delay < 0)
         | (contacts.delay > MAX_PLAN_TIME),
         "the loss rate must be a probability from 0 to 1": np.abs(contacts.loss - 0.5) > 0.5,
+        **list_delay_failures(contacts),
     }
     row_problems = [
         (row, message)

@@ -54,6 +54,8 @@ class ContactList:
     warnings: list[str] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)  # the rows that they name are omitted
     acquisition_time: IntArray | None = None  # `UNSTATED` for an empty cell
+    end_delay: IntArray | None = None  # the delay changes linearly from `delay` to this
+    has_linear_delays: bool = False  # whether `end_delay` has been converted to steps
     reference_statements: list[ReferenceStatement] = field(default_factory=list)
     has_two_way_passes: bool = False  # whether one interval gives both directions' times
     time_reference: NDArray[np.bool_] | None = None  # the nodes at which the file's times hold
@@ -77,6 +79,7 @@ class ContactList:
 
     def select_rows(self, rows: NDArray[Any]) -> "ContactList":
         names = ROW_COLUMNS + ("acquisition_time",) * (self.acquisition_time is not None)
+        names += ("end_delay",) * (self.end_delay is not None)
         return replace(self, **{name: getattr(self, name)[rows] for name in names})
 
     def locate_row(self, row: int) -> str:

@@ -11,6 +11,7 @@ from lighttime.plan.model import Node
 from lighttime.scenario.contact_checks import remove_invalid_contacts, resolve_node_labels
 from lighttime.scenario.contact_list import ContactList
 from lighttime.scenario.formats import times
+from lighttime.scenario.linear_delays import divide_linear_delays
 from lighttime.scenario.time_reference import NodeMask, convert_to_transmit_times
 
 _TIME_KEYS: Final = ("at", "start", "end", "start_time", "end_time")
@@ -83,4 +84,4 @@ class ContactAligner:
             contacts = convert_to_transmit_times(
                 contacts, nodes, self.time_reference, may_move_epoch=may_move_epoch
             )
-        return remove_invalid_contacts(contacts)
+        return divide_linear_delays(remove_invalid_contacts(contacts))

@@ -21,6 +21,7 @@ from lighttime.scenario.formats.ion import format_ion
 from lighttime.scenario.formats.options import NO_OPTIONS, PlanOptions
 from lighttime.scenario.formats.reader import read_contacts
 from lighttime.scenario.formats.times import format_timestamp
+from lighttime.scenario.linear_delays import divide_linear_delays
 from lighttime.scenario.loader import derive_nodes, load_scenario
 from lighttime.scenario.time_reference import convert_to_transmit_times, match_reference_nodes
 
@@ -40,7 +41,7 @@ def load_plan_file(path: Path, options: PlanOptions = NO_OPTIONS) -> tuple[Conta
         except InputError as error:
             raise InputError(*problems, f"{path}: --time-reference: {error}") from error
         contacts = convert_to_transmit_times(contacts, nodes, reference, may_move_epoch=True)
-    contacts = remove_invalid_contacts(contacts)
+    contacts = divide_linear_delays(remove_invalid_contacts(contacts))
     raise_problems(problems + contacts.problems)
     return contacts, nodes
 
@@ -61,6 +62,9 @@ def load_planned_contacts(
     usable = mark_acquired(plan.contacts, plan.get_scheduled_plan().contacts)
     contacts = list_table_contacts(plan, usable)
     losses = ["all of the scenario except its planned contacts, which are in transmit times"]
+    if plan.type_properties:
+        losses.append("[link_types]: the rates exclude framing and coding, so use no `efficiency`")
+    contacts = replace(contacts, has_linear_delays=plan.has_linear_delays)
     return replace(contacts, epoch=epoch, warnings=scenario.warnings, losses=losses), plan.nodes
 
 
@@ -82,6 +86,10 @@ def format_plan(
         raise InputError(describe_unknown_name("format", format_name, ["csv", *_LOSSY_FORMATTERS]))
     if contacts.epoch is not None and format_name != "ion":
         losses.append(f"dates: times are seconds since {format_timestamp(contacts.epoch)}")
+    if contacts.has_linear_delays:
+        losses.append(
+            "linear delays, which become steps; set `linear_delays = true` with this file"
+        )
     if contacts.last_receive_time is not None:
         losses.append(
             "the time reference: all times are transmit times, so use none with this file"

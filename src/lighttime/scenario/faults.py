@@ -12,6 +12,7 @@ from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.units import format_duration
 from lighttime.scenario.intervals import find_passes, select_rows
+from lighttime.scenario.link_types import compute_ltp_rate
 from lighttime.scenario.model import LinkFault
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.revisions import merge_revisions
@@ -140,7 +141,16 @@ def build_fault(
         raise InputError(
             f"link {table.link!r} has no planned contact from {format_duration(fault.start)} {end}"
         )
-    return [fault]
+    if fault.rate is None or not plan.type_properties:
+        return [fault]
+    return [
+        msgspec.structs.replace(
+            fault,
+            links=[link for link in links if plan.link_type[link] == link_type],
+            rate=compute_ltp_rate(plan, link_type, fault.rate),
+        )
+        for link_type in np.unique(plan.link_type[links]).tolist()
+    ]
 
 
 def build_faults(

@@ -10,7 +10,14 @@ from typing import Any, Final, TypeVar
 import msgspec
 
 from lighttime.plan.constants import DAY, DTN_EPOCH, MILLISECOND, NEVER
-from lighttime.plan.document import Document, KeyPath, StructT, raise_problems, read_text
+from lighttime.plan.document import (
+    Document,
+    KeyPath,
+    StructT,
+    describe_unknown_name,
+    raise_problems,
+    read_text,
+)
 from lighttime.plan.errors import InputError, group_messages
 from lighttime.plan.model import ContactTable, IntArray, Node, Plan
 from lighttime.plan.overrides import WILDCARD, matches_pattern
@@ -45,6 +52,7 @@ from lighttime.scenario.formats.options import PlanOptions
 from lighttime.scenario.formats.reader import read_contacts
 from lighttime.scenario.formats.submission_file import read_backlog_table, read_submission_table
 from lighttime.scenario.later_start import shift_scenario
+from lighttime.scenario.link_types import apply_link_types
 from lighttime.scenario.listed_flows import build_backlog_flows, build_listed_flows
 from lighttime.scenario.model import ErrorModel, Scenario
 from lighttime.scenario.nodes import (
@@ -123,6 +131,7 @@ class _ScenarioLoader:
         if table is None:
             raise InputError(*group_messages(self.problems))
         self.table = table
+        self.has_linear_delays = table.linear_delays
         self.first_day: int | None = None  # of the planned contacts
         self.time_reference: NodeMask | None = None  # of files that state none
         self.epoch = self._parse_key("epoch", lambda value: times.parse_timestamp(str(value)))
@@ -218,7 +227,8 @@ class _ScenarioLoader:
             self.epoch = contacts.epoch
         self.problems += contacts.problems
         self.warnings += contacts.warnings
-        return contacts
+        self.has_linear_delays |= contacts.has_linear_delays
+        return apply_link_types(contacts, self.table.link_types)
 
     def _read_update(
         self, entry: Entry[schema.PlanUpdateTable], nodes: list[Node]
@@ -298,6 +308,22 @@ class _ScenarioLoader:
             if node_count * plan.end > _MAX_CRASH_COUNT * crash_model.mean_interval:
                 message = f"mean_interval gives more than {_MAX_CRASH_COUNT:,} crashes"
                 self.document.report_problem((*key_path, "mean_interval"), message)
+
+    def _add_link_types(self, plan: Plan) -> Plan:
+        """Return `plan` with what its contacts already have, and check the names of link types."""
+        for name in self.table.link_types.keys() - plan.link_types:
+            message = describe_unknown_name("link type", name, plan.link_types)
+            self.document.report_problem(("link_types", name), message)
+        self.warnings += [
+            f"{self.document.locate(('nodes',))}: the antennas {pattern!r} of {node.name!r} match "
+            f"none of the link types {', '.join(plan.link_types)}"
+            for node in plan.nodes
+            for pattern in (node.antennas if isinstance(node.antennas, dict) else ())
+            if not any(matches_pattern(pattern, name) for name in plan.link_types)
+        ]
+        return replace(
+            plan, type_properties=self.table.link_types, has_linear_delays=self.has_linear_delays
+        )
 
     def _read_settings(self, plan: Plan) -> Settings:
         base = self._read_file(
@@ -419,6 +445,7 @@ class _ScenarioLoader:
             if entry.table.at >= end:
                 entry.report_problem("at", f"the plan has ended by then, at {format_duration(end)}")
         plan, revisions = build_revised_plan(nodes, planned, updates, end)
+        plan = self._add_link_types(plan)
         if self.epoch is not None:
             plan = replace(
                 plan, epoch_ms=max(0, self.epoch - DTN_EPOCH) // MILLISECOND, has_epoch=True

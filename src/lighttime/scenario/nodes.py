@@ -86,7 +86,10 @@ def build_nodes(entries: list[Entry[NodeTable]]) -> list[Node]:
                 "id", f"nodes {names_by_number[number]!r} and {name!r} share number {number}"
             )
         table = entry.table
-        nodes.setdefault(name, Node(name, number, table.storage, table.transit, table.antennas))
+        if table.receivers_per_antenna > 1 and not table.antennas:
+            entry.report_problem("receivers_per_antenna", "receivers_per_antenna needs `antennas`")
+        keys = {key: getattr(table, key) for key in ("antennas", "receivers_per_antenna", "site")}
+        nodes.setdefault(name, Node(name, number, table.storage, table.transit, **keys))
     return list(nodes.values())
 
 

@@ -7,6 +7,7 @@ import numpy as np
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan, Schedule
 from lighttime.plan.units import describe_duration, format_count
+from lighttime.scenario.antennas import find_antenna_key
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import clip_to_windows, find_passes, subtract_contacts
 
@@ -51,10 +52,12 @@ def list_loss_warnings(plan: Plan) -> list[str]:
     warnings = []
     if rows := np.flatnonzero(blocked_time > _MAX_HANDOVER_LOSS).tolist():
         row = int(blocked_time.argmax())
+        link_type = plan.link_types[plan.link_type[passes.link[row]]]
         limits = ", ".join(
-            f"{node.name!r} has {format_count(node.antennas, 'antenna')}"
+            f"{node.name!r} has {format_count(count, 'antenna')}"
+            + f" for {link_type!r}" * isinstance(node.antennas, dict)
             for node in map(plan.nodes.__getitem__, ends[row].tolist())
-            if node.antennas
+            if (count := find_antenna_key(node, link_type)[1])
         )
         warnings.append(
             f"antenna conflict: {describe_pass(row)} loses {describe_duration(blocked_time[row])} "

@@ -15,7 +15,7 @@ from xxhash import xxh3_128
 from lighttime.migrations.run_input import migrate_run_input
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import replace_file
-from lighttime.plan.model import ContactTable, Flow, Node, Plan, Policy, Schedule
+from lighttime.plan.model import ContactTable, Flow, LinkType, Node, Plan, Policy, Schedule
 from lighttime.plan.settings import Settings
 from lighttime.scenario.change_types import ResolvedBranch
 from lighttime.scenario.intervals import CONTACT_COLUMNS
@@ -56,6 +56,8 @@ class _PlanFields(msgspec.Struct):
     has_epoch: bool = False
     schedule: Schedule | None = None
     fragment_count_limits: tuple[int, ...] = ()
+    type_properties: dict[str, LinkType] = {}
+    has_linear_delays: bool = False
 
 
 class _RunConfigFields(msgspec.Struct):

@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.document import Document, KeyPath, StructT
+from lighttime.plan.model import LinkType
 from lighttime.plan.settings import Duration, PositiveCount, PositiveDuration, Size
 from lighttime.scenario.conditions import MAX_SEED, Probability
 from lighttime.scenario.formats.times import MAX_PLAN_TIME
@@ -53,7 +54,9 @@ class NodeTable(msgspec.Struct):
     storage: Size = UNLIMITED
     description: str | None = None
     transit: bool = True
-    antennas: PositiveCount | None = None
+    antennas: PositiveCount | dict[str, PositiveCount] | None = None
+    receivers_per_antenna: PositiveCount = 1
+    site: str | None = None
 
 
 class FlowTable(msgspec.Struct, kw_only=True):
@@ -142,7 +145,9 @@ class ScenarioTable(msgspec.Struct, kw_only=True):
     start: Any = None
     end: Any = None
     acquisition_time: PlanTime = 0
+    linear_delays: bool = False
     files: FilesTable
+    link_types: dict[str, LinkType] = {}
     error_model: Any = None
     settings: Any = None
     nodes: list[Any] = []

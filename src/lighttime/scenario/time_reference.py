@@ -142,9 +142,9 @@ def _check_two_way_passes(contacts: ContactList, reference: NodeMask | None) -> 
 
 def _subtract_delays(contacts: ContactList, is_received: NDArray[np.bool_]) -> ContactList:
     """Return `contacts` with the rows `is_received` earlier by their delay."""
-    shifts = contacts.delay * is_received
-    start = contacts.start - shifts
-    end = np.where(contacts.end == NEVER, NEVER, contacts.end - shifts)
+    end_delay = contacts.delay if contacts.end_delay is None else contacts.end_delay
+    start = contacts.start - contacts.delay * is_received
+    end = np.where(contacts.end == NEVER, NEVER, contacts.end - end_delay * is_received)
     # A change of the delay must neither split a pass nor make its rows overlap.
     rows, keys = contacts.link_order
     earlier, later = rows[:-1], rows[1:]
@@ -163,6 +163,10 @@ def _cut_at_plan_start(contacts: ContactList, is_early: NDArray[np.bool_]) -> Co
         f"({format_count(int(is_early.sum()), 'contact')}); to keep it, start the plan earlier"
     )
     start = np.where(is_early, 0, contacts.start)
+    if contacts.end_delay is not None:
+        shares = (start - contacts.start) / (contacts.end - contacts.start).clip(1)
+        changes = (shares * (contacts.end_delay - contacts.delay)).astype(np.int64)
+        contacts = replace(contacts, delay=contacts.delay + changes)
     contacts = replace(contacts, start=start, warnings=[*contacts.warnings, warning])
     return contacts.select_rows(~is_early | (contacts.end > 0))
 

@@ -34,6 +34,7 @@ from lighttime.scenario.faults import CHANGE_KEYS, list_affected_links
 from lighttime.scenario.formats.csv_plan import format_csv
 from lighttime.scenario.formats.times import format_decimal, format_timestamp, shift_times
 from lighttime.scenario.later_start import restore_start
+from lighttime.scenario.link_types import compute_channel_rate, restore_channel_rates
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.nodes import format_endpoint_uri, format_ipn_uri
 from lighttime.scenario.revisions import merge_revisions
@@ -91,7 +92,8 @@ def _build_fault_tables(scenario: Scenario) -> list[schema.FaultTable]:
             start=fault.start,
             end=None if fault.end == NEVER else fault.end,
             announced=fault.announced or None,
-            **{key: getattr(fault, key) for key in CHANGE_KEYS},
+            rate=fault.rate and compute_channel_rate(plan, plan.link_type.item(link), fault.rate),
+            **{key: getattr(fault, key) for key in CHANGE_KEYS if key != "rate"},
         )
         for fault in scenario.faults
         for link in list_affected_links(fault, contacts)
@@ -170,6 +172,10 @@ def _select_written_settings(scenario: Scenario) -> Settings:
     return msgspec.structs.replace(settings, flows=flows, hops=hops)
 
 
+def _format_contacts(plan: Plan, contacts: ContactList) -> str:
+    return format_csv(restore_channel_rates(contacts, plan.type_properties))
+
+
 def _format_new_contacts(scenario: Scenario, rows: tuple[NewContact, ...]) -> str:
     plan = scenario.plan
     arrays = map(np.array, zip(*rows, strict=True))
@@ -178,7 +184,7 @@ def _format_new_contacts(scenario: Scenario, rows: tuple[NewContact, ...]) -> st
         del columns["acquisition_time"]
     names, lines = [node.name for node in plan.nodes], np.zeros_like(columns["start"])
     contacts = ContactList(names, plan.link_types, line=lines, **columns)
-    return format_csv(shift_times(contacts, scenario.start))
+    return _format_contacts(plan, shift_times(contacts, scenario.start))
 
 
 def _format_branch(scenario: Scenario) -> tuple[schema.BranchTable | None, dict[str, str]]:
@@ -220,6 +226,8 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
             node.name,
             node.transit,
             node.antennas,
+            node.receivers_per_antenna,
+            node.site,
         )
         for node in plan.nodes
     ]
@@ -255,7 +263,10 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         )
     else:
         names = msgspec.structs.replace(names, actual_contacts=None)
-    files |= {name: format_csv(list_table_contacts(plan, item)) for name, item in tables.items()}
+    for name, item in tables.items():
+        files[name] = _format_contacts(plan, list_table_contacts(plan, item))
+    links = merge_revisions(plan, scenario.revisions).contacts.link
+    type_names = {plan.link_types[index] for index in np.unique(plan.link_type[links])}
     table = schema.ScenarioTable(
         format_version=1,
         name=scenario.name,
@@ -263,7 +274,9 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         epoch=format_timestamp(plan.start_unix_time) if plan.has_epoch else None,
         start=format_duration(start) if start else None,
         end=format_duration(plan.end),
+        linear_delays=plan.has_linear_delays,
         files=names,
+        link_types={key: item for key, item in plan.type_properties.items() if key in type_names},
         error_model=scenario.error_model,
         settings=_select_written_settings(scenario),
         faults=_build_fault_tables(scenario),

@@ -23,6 +23,7 @@ from lighttime.analysis.tables import (
 )
 from lighttime.ledger.schema import CANCEL, CANCELLED_NO_STORAGE, RECEIVE, TRANSMIT
 from lighttime.plan.constants import NEVER, SECOND
+from lighttime.plan.delay_steps import DELAY_STEP_DIVISOR, MIN_DELAY_STEP
 from lighttime.plan.model import ContactTable, IntArray, Schedule
 from lighttime.plan.plugins import LOSS_MODELS
 
@@ -145,6 +146,7 @@ def _check_schedule(shard: Shard, schedule: Schedule) -> None:
     is_inbound = uses.node == destinations
     uses.set_columns(
         peer=np.where(is_inbound, sources, destinations),
+        is_outbound=(~is_inbound).astype(np.int64),
         start=start + is_inbound * first.delay,
         end=uses.end + is_inbound * last.delay,
     )
@@ -179,6 +181,9 @@ def _find_due_times(shard: Shard, bursts: Table) -> IntArray:
     is_carried = contact.is_found & (contact.start <= bursts.start) & (contact.is_lossy == 0)
     latency = contact.delay + run_config.settings.processing_delay
     due_times = bursts.end + latency
+    if run_config.plan.has_linear_delays:  # a segment may wait for one of the previous step
+        max_wait = 2 * (contact.delay // DELAY_STEP_DIVISOR).clip(MIN_DELAY_STEP)
+        due_times = due_times + max_wait
     if run_config.crashes:
         crashes = np.array(
             [(crash.node, crash.time, crash.downtime) for crash in run_config.crashes]

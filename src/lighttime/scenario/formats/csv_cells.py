@@ -13,7 +13,8 @@ from lighttime.plan.csv_text import FORMULA_START
 from lighttime.plan.errors import InputError
 from lighttime.scenario.formats.csv_header import QUANTITY_KINDS, Column, Header
 
-OPEN_MEANINGS: Final = ("end", "lifetime", "deadline", "acquisition_time")  # -1 states no value
+# In these columns, -1 states no value.
+OPEN_MEANINGS: Final = ("end", "lifetime", "deadline", "acquisition_time", "end_delay", "end_range")
 _TEXT_MEANINGS: Final = ("name", "flow", "link_type")  # whose values may start with "#"
 _MAX_OTHER_CELLS: Final = 100  # distinct values per column
 _MAX_EXCESS_COUNT: Final = 200  # cells per row beyond the last title

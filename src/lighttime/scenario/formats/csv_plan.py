@@ -39,20 +39,28 @@ CCSDS_HEADER: Final = (
 )
 _CCSDS_LETTERS: Final = re.sub(r"[\W_]", "", "".join(CCSDS_HEADER[:7]))
 _NODE_SUFFIX: Final = "(node|object)?(label|name|id)?"
+_DELAY_TITLE: Final = "((oneway|propagation)?(delay|lighttime)|owlt|latency)"
+_RANGE_TITLE: Final = "((slant)?range|distance)"
+# The title of the quantity {0} at a contact's start, and at its end.
+_AT_START: Final = "(start|aos|initial)?{0}|{0}(at)?(start|aos)"
+_AT_END: Final = "(end|stop|los|final){0}|{0}(at)?(end|stop|los)"
 _FIELDS: Final = {
     "source": Field(rf"(source|src|from|sender|transmitter|tx){_NODE_SUFFIX}", "label"),
     "destination": Field(rf"(destination|dest|dst|to|receiver|rx|target){_NODE_SUFFIX}", "label"),
     "start": Field(r"(contact)?(start|begin|aos)(time)?", "time"),
     "end": Field(r"(contact)?(end|stop|los)(time)?", "time"),
     "rate": Field(r"(data|bit|link)?rate|bandwidth|bw", "rate"),
-    "delay": Field(r"(oneway|propagation)?(delay|lighttime)|owlt|latency", "duration"),
+    "delay": Field(_AT_START.format(_DELAY_TITLE), "duration"),
+    "end_delay": Field(_AT_END.format(_DELAY_TITLE), "duration"),
     "link_type": Field(r"(link)?type|(frequency|freq|rf)?band", "label"),
     "loss": Field(r"(segment|frame|packet)?loss(rate|ratio|probability)?|plr", "probability"),
     "duration": Field(r"(contact)?duration", "duration"),
-    "range": Field(r"(slant)?range|distance", "range"),
+    "range": Field(_AT_START.format(_RANGE_TITLE), "range"),
+    "end_range": Field(_AT_END.format(_RANGE_TITLE), "range"),
     "acquisition_time": Field(r"(acquisition|acq)(time|duration|delay)?", "duration"),
     **DATE_FIELDS,
 }
+_END_MEANINGS: Final = ("end_delay", "end_range")
 _ERROR_RATE_TITLE: Final = re.compile(r"loss(?!.*db)|error.?rate|\b[bf]er\b|^per\b", re.IGNORECASE)
 _DIRECTIONAL_RATE_TITLE: Final = re.compile(
     r"(forward|fwd|return|rtn|reverse|uplink|downlink).*(rate|bps|bit/s)", re.IGNORECASE
@@ -141,6 +149,15 @@ def _parse_acquisition_times(table: CsvTable) -> IntArray:
     return np.where(is_stated, values, UNSTATED)
 
 
+def _parse_end_delays(table: CsvTable, delay: IntArray) -> IntArray | None:
+    """Return the delay at each row's end. It is `delay` for a cell that is empty or -1."""
+    for meaning in filter(table.header.columns.__contains__, _END_MEANINGS):
+        is_stated = table.cells[meaning].cast(pl.Float64, strict=False).ne_missing(-1).to_numpy()
+        values = table.parse_column(meaning, table.header.columns[meaning].kind)
+        return np.where(is_stated, values, delay)
+    return None
+
+
 def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     header = assign_other_columns(
         path, text, _find_contact_header(path, text), _FIELDS, CONTACT_STATUSES
@@ -149,9 +166,10 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     has_range = "range" in columns and "delay" not in columns
     if not has_range:
         columns.pop("range", None)
+    if not has_range or "end_delay" in columns:
+        columns.pop("end_range", None)
     defaults = {"link_type": DEFAULT_LINK_TYPE} | ({"loss": "0"} if "loss" in columns else {})
-    if "acquisition_time" in columns:
-        defaults["acquisition_time"] = "-1"
+    defaults |= {key: "-1" for key in ("acquisition_time", *_END_MEANINGS) if key in columns}
     if options.rate is not None:
         defaults["rate"] = f"{options.rate} bit/s"
     if options.delay is not None:
@@ -175,6 +193,7 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     loss = np.zeros(len(start))
     if "loss" in columns:
         loss += table.parse_column("loss", "probability") / PROBABILITY_SCALE
+    delay = table.parse_column(*(("range", "range") if has_range else ("delay", "duration")))
     node_names = list(map(remove_stk_path, labels))
     explained = {warning.partition(" is ignored")[0] for warning in warnings}
     warnings += [
@@ -189,9 +208,7 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
         start,
         end,
         table.parse_column("rate", "rate"),
-        table.parse_column("range", "range")
-        if has_range
-        else table.parse_column("delay", "duration"),
+        delay,
         loss,
         link_type,
         table.cells["line"].to_numpy(),
@@ -200,6 +217,7 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
         first_day=parser.first_day,
         has_days_of_year="day_of_year" in columns and "date" not in columns,
         acquisition_time=_parse_acquisition_times(table) if "acquisition_time" in columns else None,
+        end_delay=_parse_end_delays(table, delay),
         reference_statements=table.list_reference_statements("start", "end"),
         skipped_links=[
             (remove_stk_path(source), remove_stk_path(destination), link_type)

@@ -4,6 +4,7 @@ from lighttime.plan.model import Plan
 from lighttime.plan.units import format_duration, format_rate
 from lighttime.replay.outcome import Outcome
 from lighttime.scenario.change_types import Change, NewContact
+from lighttime.scenario.link_types import compute_channel_rate
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.passes.inventory import PassInventory, Track, describe_track, group_tracks
 from lighttime.tuner.passes.shortlist import Shortlist
@@ -25,10 +26,11 @@ def list_candidate_requests(
 
     def describe_contact(contact: NewContact) -> str:
         _, start, end = describe_track(scenario, Track((contact,)))
+        rate = compute_channel_rate(plan, contact.link_type, contact.rate)
         return (
             f"add a contact {plan.format_hop(contact.source, contact.destination)} "
             f"({plan.link_types[contact.link_type]}) from {start} to {end}, at "
-            f"{format_rate(contact.rate)} with a delay of {format_duration(contact.delay)}"
+            f"{format_rate(rate)} with a delay of {format_duration(contact.delay)}"
         )
 
     return [

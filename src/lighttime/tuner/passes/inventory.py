@@ -10,7 +10,13 @@ import numpy as np
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import ContactTable, IntArray, Plan
-from lighttime.scenario.antennas import AntennaPool, find_wired_links, reserve_antennas
+from lighttime.scenario.antennas import (
+    AntennaUse,
+    NodeAntennas,
+    create_antennas,
+    find_wired_links,
+    reserve_antennas,
+)
 from lighttime.scenario.change_types import Change, NewContact
 from lighttime.scenario.faults import find_links
 from lighttime.scenario.formats.times import describe_plan_time
@@ -147,11 +153,7 @@ class PassInventory:
         self.scenario, self.time = scenario, time
         self._plan = plan = scenario.plan.get_scheduled_plan()
         self._wired_links = set(find_wired_links(plan).tolist())
-        self._pools = {
-            index: AntennaPool(node.antennas)
-            for index, node in enumerate(plan.nodes)
-            if node.antennas
-        }
+        self._pools = create_antennas(plan)
         if self._pools and (schedule := scenario.plan.schedule):
             tracked = subtract_contacts(schedule.contacts, schedule.blocked)
             for link, item in zip(tracked.link.tolist(), list_contacts(plan, tracked), strict=True):
@@ -160,12 +162,15 @@ class PassInventory:
                         pool.reserve_antenna(peer, item.start + shift, item.end + shift)
 
     @staticmethod
-    def _list_uses(
-        pools: dict[int, AntennaPool], contact: NewContact
-    ) -> list[tuple[AntennaPool, int, int, int]]:
+    def _list_uses(pools: dict[int, NodeAntennas], contact: NewContact) -> list[AntennaUse]:
         source, destination = contact[:2]
         ends = (source, destination, 0), (destination, source, contact.delay)
-        return [(pools[node], peer, shift, shift) for node, peer, shift in ends if node in pools]
+        return [
+            use
+            for node, peer, shift in ends
+            if node in pools
+            for use in pools[node].list_uses(contact.link_type, node == source, peer, shift, shift)
+        ]
 
     def _remove_planned_time(self, contact: NewContact) -> Iterator[NewContact]:
         plan, table, periods = self._plan, self._plan.contacts, []

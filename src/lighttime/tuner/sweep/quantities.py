@@ -15,7 +15,10 @@ from lighttime.plan.settings_file import describe_unused_patterns, load_settings
 from lighttime.plan.units import format_duration, format_rate, format_size
 from lighttime.replay.outcome import Outcome
 from lighttime.scenario.changes import Change
+from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.faults import find_links
+from lighttime.scenario.intervals import select_rows
+from lighttime.scenario.link_types import restore_channel_rates
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.schema import MAX_RATE
 
@@ -55,7 +58,9 @@ def _build_rate_quantity(key: str, pattern: str, scenario: Scenario) -> Quantity
         raise InputError("the rates of a scenario with a [branch] table cannot be scaled")
     plan = scenario.plan
     links = find_links(pattern.strip("\"'"), None, plan)
-    if not (rate := int(plan.contacts.rate[np.isin(plan.contacts.link, links)].max(initial=0))):
+    table = select_rows(plan.contacts, np.flatnonzero(np.isin(plan.contacts.link, links)))
+    contacts = restore_channel_rates(list_table_contacts(plan, table), plan.type_properties)
+    if not (rate := int(contacts.rate.max(initial=0))):
         raise InputError(f"link {pattern!r} has no usable planned contact")
     values = _list_values(rate / _MAX_RATE_FACTOR, rate * _MAX_RATE_FACTOR)
     return Quantity(
