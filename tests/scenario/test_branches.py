@@ -277,3 +277,24 @@ def test_next_router_gets_the_products_that_the_first_could_not_send(before, aft
     change = Change("", (f"routing.algorithm={after}",), time=120 * SECOND, new_contacts=(*added,))
     summary = audit_ledgers(*replay_scenario(change_scenario(base, change), 1))
     assert summary.has_passed and summary.is_fully_delivered
+
+
+def test_added_short_link_reserves_storage_for_each_block_because_it_has_no_input_buffer():
+    contacts = [*both_ways("a", "c", 0, 10, 1e6, 0.01), *both_ways("b", "c", 0, 10, 1e6, 100)]
+    flows = [make_flow(source, "c", count=1, size=30_000, start=1000) for source in "ab"]
+    base = make_scenario(contacts, flows, nodes="abc", end=3000)
+    added = [
+        NewContact(*ends, 0, 1000 * SECOND, 2000 * SECOND, 10**6, 10 * MILLISECOND)
+        for ends in [(0, 2), (2, 0), (1, 2), (2, 1)]
+    ]
+    option = change_scenario(base, Change("", time=500 * SECOND, new_contacts=(*added,)))
+    run_config, ledgers = replay_scenario(option, 1)
+    assert run_config.plan.nodes[2].input_buffer_count == 1
+    rows = np.frombuffer(ledgers[2], np.int64).reshape(-1, schema.ROW_WIDTH)
+    reservations = rows[(rows[:, 1] == schema.RESERVE) & (rows[:, 4] > 0)]
+    stores = rows[rows[:, 1] == schema.STORE]
+    reserved_durations = [
+        stores[stores[:, 7] == peer, 0][0] - reservations[reservations[:, 2] == peer, 0][0]
+        for peer in (0, 1)
+    ]
+    assert reserved_durations[0] == 0 and reserved_durations[1] > 200 * MILLISECOND

@@ -26,12 +26,25 @@ def find_buffered_links(plan: Plan) -> NDArray[np.bool_]:
 
 def assign_input_buffers(plan: Plan, nodes: list[Node]) -> list[Node]:
     """Return `nodes` with one buffer for each inbound link of `find_buffered_links`."""
-    receivers = plan.link_destination[find_buffered_links(plan)]
-    counts = np.bincount(receivers, minlength=len(nodes)).tolist()
+    is_buffered = find_buffered_links(plan)
+    senders: list[list[int]] = [[] for _ in nodes]
+    for link in np.flatnonzero(is_buffered).tolist():
+        senders[plan.link_destination[link]].append(plan.link_source.item(link))
     assigned = []
-    for node, count in zip(nodes, counts, strict=True):
+    for node, peers in zip(nodes, senders, strict=True):
+        count = len(peers)
         size = min(MAX_BUFFER_SIZE, node.storage_bytes // BUDGET_DIVISOR // max(1, count))
         if size < MIN_BUFFER_SIZE or not count:
             size = count = 0
-        assigned.append(structs.replace(node, input_buffer_size=size, input_buffer_count=count))
+        assigned.append(
+            structs.replace(
+                node, input_buffer_size=size, input_buffer_count=count, buffered_peers=(*peers,)
+            )
+        )
     return assigned
+
+
+def get_input_buffer_size(receiver: Node, sender: int) -> int:
+    """Return 0 for a link that became short during the run, for which no storage is reserved."""
+    peers = receiver.buffered_peers
+    return receiver.input_buffer_size if peers is None or sender in peers else 0

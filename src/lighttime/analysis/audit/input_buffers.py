@@ -21,7 +21,7 @@ from lighttime.analysis.tables import (
 )
 from lighttime.ledger import schema
 from lighttime.plan.constants import DAY, NEVER
-from lighttime.plan.input_buffers import find_buffered_links
+from lighttime.plan.input_buffers import find_buffered_links, get_input_buffer_size
 from lighttime.plan.model import IntArray, Plan
 
 # The ledger does not record when such data is discarded. It counts until a link has brought this
@@ -100,8 +100,9 @@ def check_input_buffers(plan: Plan, evidence: Evidence, findings: Findings) -> N
     )
     restarts = evidence["restarts"]
     restart = restarts[search_rows([restarts.node, restarts.time], [early.node, checkpoint.time])]
-    buffer_sizes = np.array([node.input_buffer_size for node in plan.nodes])
-    buffer_sizes = buffer_sizes.take(plan.link_destination) * find_buffered_links(plan)
+    hops = zip(plan.link_source.tolist(), plan.link_destination.tolist(), strict=True)
+    buffer_sizes = np.array([get_input_buffer_size(plan.nodes[peer], node) for node, peer in hops])
+    buffer_sizes *= find_buffered_links(plan)
     end = np.minimum(checkpoint.time, early.time + _MAX_DURATION)
     end = np.where(has_later, np.minimum(end, later.time), end)
     early.set_columns(end=end, change=early.data_size - buffer_sizes.take(early.link))

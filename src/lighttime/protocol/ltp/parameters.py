@@ -5,6 +5,7 @@ from typing import Final, TypeVar
 
 from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.cursor import compute_volume
+from lighttime.plan.input_buffers import get_input_buffer_size
 from lighttime.plan.model import Plan
 from lighttime.plan.overrides import get_hop_settings
 from lighttime.plan.settings import Settings
@@ -66,7 +67,7 @@ class HopParameters:
         self.max_grown_size: int = 0
         if settings.custody.partial_blocks and not self._block_size:
             self.max_grown_size = min(MAX_GROWN_BLOCK_SIZE, storage // GROWN_BLOCKS_PER_STORE)
-        self._max_buffered_size: int = plan.nodes[peer].input_buffer_size
+        self._max_buffered_size: int = get_input_buffer_size(plan.nodes[peer], node)
         self.reorder_time: int = min(MAX_REORDER_TIME, self.margin // 2)
         self.has_partial_custody: bool = settings.custody.partial_blocks
         self.has_selective_resend: bool = settings.custody.selective_resend
