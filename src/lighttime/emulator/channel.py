@@ -19,7 +19,7 @@ from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ranges import find_missing, find_present
 from lighttime.protocol.timers import CallbackTimer
-from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.timeline import Timeline
 
 _NO_RANGES: Final[list[int]] = []
 # A batch that later segments can overtake is divided into at most this many frames. They are all
@@ -91,26 +91,18 @@ class Channel(Radio):
     def __init__(
         self,
         context: Context,
-        run_config: RunConfig,
+        timeline: Timeline,
         link: int,
         output: ChannelOutput,
         trackers: dict[int, OvertakingTracker],
     ) -> None:
-        super().__init__(link, ContactCursor(run_config.get_known_radio(context.now), link))
+        super().__init__(link, ContactCursor(timeline.get_stage(context.now).radio, link))
+        run_config = timeline.run_config
         self.peer = int(run_config.plan.link_destination[link])
         self._context = context
         self._output = output
-        self._overtaking = trackers.setdefault(self.peer, OvertakingTracker())
-        self._overtaking.horizons.append(LinkHorizon(run_config, link, 0))
-        self._actual = ContactCursor(run_config.actual, link)
-        self._loss = create_link_loss(run_config, link)
         self._processing_delay: int = run_config.settings.processing_delay
-        downtimes: list[tuple[int, int]] = [
-            (crash.time, crash.time + crash.downtime)
-            for crash in run_config.crashes
-            if crash.node == self.peer
-        ]
-        self._peer_downtimes = downtimes or None
+        self.load_timeline(timeline, trackers.setdefault(self.peer, OvertakingTracker()))
         is_virtual = run_config.payload_mode == "virtual" and run_config.speed is None
         self._max_frame_size = MAX_VIRTUAL_FRAME_SIZE if is_virtual else MAX_FRAME_SIZE
         self._has_linear_delays: bool = run_config.plan.has_linear_delays
@@ -120,6 +112,18 @@ class Channel(Radio):
         self._next_frame: _PlannedFrame | None = None
         self._last_frame: _PlannedFrame | None = None
         self._timer = CallbackTimer(self._emit_due_frames)
+
+    def load_timeline(self, timeline: Timeline, tracker: OvertakingTracker) -> None:
+        """Decide the later bursts on `timeline`. All channels to the peer get one new `tracker`."""
+        run_config = timeline.run_config
+        self._overtaking = tracker
+        tracker.horizons.append(LinkHorizon(run_config, self.link, 0))
+        self._actual = ContactCursor(run_config.actual, self.link)
+        self._loss = create_link_loss(run_config, self.link)
+        downtimes: list[tuple[int, int]] = [
+            (crash.time, crash.time + crash.downtime) for crash in timeline.list_crashes(self.peer)
+        ]
+        self._peer_downtimes = downtimes or None
 
     def start_burst(self, burst: Burst) -> None:
         self._plan_frames(burst)

@@ -11,6 +11,7 @@ from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.plan.huge_pages import HeapCollapser
 from lighttime.protocol.timers import Scheduler, Timer
 from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.timeline import Timeline
 from lighttime.store.memory import MemoryStore
 
 _MIN_HUGE_HEAP_NODE_COUNT: Final = 200  # the state of fewer nodes gains nothing from huge pages
@@ -67,6 +68,12 @@ class LocalDriver:
             node.close(self.now)
         return [store.get_ledger_rows() for store in self.stores]
 
+    def load_timeline(self, run_config: RunConfig) -> None:
+        """Continue with `run_config`; see `EmulatedNode.load_timeline`."""
+        self._run_config, timeline = run_config, Timeline(run_config)
+        for node in self.nodes:
+            node.load_timeline(timeline)
+
     def _run_event(self, position: int, time: int) -> int:
         """Process the event of `nodes[position]` at `time`, and return the time of its next one."""
         node = self.nodes[position]
@@ -117,6 +124,11 @@ class Simulation(LocalDriver):
         wakeup = self._wakeups[index]
         if time < wakeup.deadline:
             self._queue.insert_timer(wakeup, time, index)
+
+    def load_timeline(self, run_config: RunConfig) -> None:
+        super().load_timeline(run_config)
+        for node in self.nodes:
+            self.schedule_node(node.index, node.get_next_time())
 
     def run_until(self, end: int) -> None:
         with use_replay_thresholds(len(self.nodes)):

@@ -1,7 +1,6 @@
 """One emulated node: protocol core, channels, traffic and store. Both drivers run this class."""
 
 from collections.abc import Callable
-from dataclasses import replace
 from functools import partial
 from typing import Final
 
@@ -18,7 +17,6 @@ from lighttime.ledger.writer import LedgerWriter
 from lighttime.migrations.commits import migrate_commits
 from lighttime.migrations.routing_tables import migrate_routing_tables
 from lighttime.plan.constants import NEVER
-from lighttime.plan.model import Plan
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog_table import BacklogTable
@@ -28,8 +26,8 @@ from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.messages import Batch, is_passive
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.timers import CallbackTimer, Scheduler, Timer
-from lighttime.scenario.intervals import has_equal_rows
 from lighttime.scenario.run_config import PlanRevision, RunConfig
+from lighttime.scenario.timeline import Timeline
 from lighttime.store.interface import PayloadRange, Recovery, Store
 
 SEQUENCE_BITS: Final = 40
@@ -79,7 +77,7 @@ class EmulatedNode(ChannelOutput):
         self.has_run = not state.is_new  # events up to `now` may have been processed
         self.lag = 0  # paced runs: wall nanoseconds by which the current event is late
         self.burst_observer: Callable[[int, Burst], None] | None = None
-        self._run_config = run_config
+        self.timeline = Timeline(run_config)
         self._speed: float = run_config.speed or 0.0
         self._processing_delay: int = run_config.settings.processing_delay
         self._inbox = Scheduler(0)  # of `InboundFrame`
@@ -87,14 +85,11 @@ class EmulatedNode(ChannelOutput):
         self._ledger = LedgerWriter()
         self.was_closed = "closed" in state.values
 
-        crashes = [crash for crash in run_config.crashes if crash.node == index]
         self._crash_count = self._journal.get_counter("crashes")
-        self._last_crash_time = crashes[self._crash_count - 1].time if self._crash_count else -1
+        self._last_crash_time = -1
         self._crash_time = self._restart_time = NEVER
-        if self._crash_count < len(crashes):
-            crash = crashes[self._crash_count]
-            self._crash_time = crash.time
-            self._restart_time = min(crash.time + crash.downtime, run_config.plan.end)
+        self._stage_time = NEVER  # of the next stage that changes this node
+        self._timeline_timers: list[Timer] = []
         self._start_time = max(self.now, self._journal.get_counter("down_until"))
 
         is_real = run_config.payload_mode == "real"
@@ -114,43 +109,38 @@ class EmulatedNode(ChannelOutput):
         )
         self.committer.needs_snapshot = recovery.restored
         self.committer.max_lag = state.max_lag
-        incarnation = self._journal.get_counter("incarnation")
-        revisions = run_config.list_revisions(index)
-        for known in revisions:
-            migrate_routing_tables(run_config.plan, known.routing_tables)
-        revision = [known for known in revisions if known.time <= self._start_time][-1]
-        plan = self._revise_plan(revision, self._start_time)
-        settings = run_config.get_known_settings(self._start_time)
-        self.context = Context(
-            self._start_time, plan, settings, index, incarnation, self._ledger, self.payloads
-        )
-        branch_time = run_config.find_branch_time(index)
-        self._branch_time: int = branch_time if branch_time > self._start_time else NEVER
-        if self._branch_time < NEVER:
-            self.context.set_timer(CallbackTimer(self.commit_if_requested), branch_time)
-        for later in revisions:
-            if later.time > self._start_time and later.time != branch_time:
-                self.context.set_timer(
-                    CallbackTimer(partial(self._apply_revision, later)), later.time
-                )
         self._channels: dict[int, list[Channel]] = {}  # by peer, once used
         self._earliest_send_times: dict[int, int] = {}  # by peer
         # By link: the end of the segment that was being radiated at a scripted crash.
         pairs = state.values.get("busy_until", ())
         self._busy_times: dict[int, int] = dict(zip(pairs[::2], pairs[1::2], strict=True))
-        self.agent = Agent(
-            self.context,
-            self._journal,
-            state.delivered,
-            self._create_channels,
-            revision.routing_tables,
-            self._commit_now,
-        )
+        self._delivered = state.delivered
+        self.agent = self._create_agent()
+        self.context: Context = self.agent.context
         self._traffic = Traffic(self.agent, self.payloads)
+        self._schedule_timeline()
+
+    def load_timeline(self, timeline: Timeline) -> None:
+        """Continue as if the run had always had `timeline`. Call this between events.
+
+        The node must have run no event after `divergence.find_load_limit`. A restart needs
+        `timeline.run_config`, and nothing else.
+        """
+        self.timeline = timeline
+        self.payloads.index.addressing.load_flows(timeline.run_config.plan.flows)
+        if not self.has_started:  # its agent has the plan of its start time, which may be far ahead
+            self.agent = self._create_agent()
+            self.context = self.agent.context
+            self._traffic = Traffic(self.agent, self.payloads)
+        self._schedule_timeline()
+        for channels in self._channels.values():
+            tracker = OvertakingTracker()
+            for channel in channels:
+                channel.load_timeline(timeline, tracker)
 
     def create_successor(self, store: Store) -> "EmulatedNode":
         """Return the incarnation after a scripted crash, with the frames that are in flight."""
-        successor = EmulatedNode(self._run_config, self.index, store, is_successor=True)
+        successor = EmulatedNode(self.timeline.run_config, self.index, store, is_successor=True)
         successor.committer.inherit_state(self.committer)
         successor._inbox = self._inbox
         successor.burst_observer = self.burst_observer
@@ -225,8 +215,8 @@ class EmulatedNode(ChannelOutput):
 
     def advance_clock(self, time: int) -> None:
         self.now = self.context.now = time
-        if time >= self._branch_time:
-            self._enter_branch()
+        if time >= self._stage_time:
+            self._enter_stage()
         if time >= self._traffic.next_time:
             self._traffic.submit_due(time)
 
@@ -270,51 +260,92 @@ class EmulatedNode(ChannelOutput):
         trackers: dict[int, OvertakingTracker] = {}
         radios: list[Radio] = []
         for link in links:
-            channel = Channel(self.context, self._run_config, link, self, trackers)
+            channel = Channel(self.context, self.timeline, link, self, trackers)
             channel.busy_until = self._busy_times.get(link, 0)
             channel.blocked_until = self._earliest_send_times.get(channel.peer, 0)
             self._channels.setdefault(channel.peer, []).append(channel)
             radios.append(channel)
         return radios
 
-    def _revise_plan(self, revision: PlanRevision, time: int) -> Plan:
-        run_config = self._run_config
-        if not run_config.revisions:
-            return run_config.plan
-        flows = run_config.get_known_flows(time)
-        return replace(run_config.plan, contacts=revision.contacts, flows=flows)
+    def _create_agent(self) -> Agent:
+        """Return the protocol core, with the plan and the settings of the start time."""
+        timeline, time, journal = self.timeline, self._start_time, self._journal
+        revisions = timeline.list_revisions(self.index)
+        for known in revisions:
+            migrate_routing_tables(timeline.run_config.plan, known.routing_tables)
+        revision = [known for known in revisions if known.time <= time][-1]
+        plan, settings = (
+            timeline.build_known_plan(revision, time),
+            timeline.get_stage(time).settings,
+        )
+        incarnation = journal.get_counter("incarnation")
+        context = Context(
+            time, plan, settings, self.index, incarnation, self._ledger, self.payloads
+        )
+        tables = revision.routing_tables
+        return Agent(
+            context, journal, self._delivered, self._create_channels, tables, self._commit_now
+        )
+
+    def _schedule_timeline(self) -> None:
+        """Schedule the next crash, and all later stages and revisions.
+
+        These precede the other timers of their time, whenever those were set.
+        """
+        timeline, now = self.timeline, self.context.now
+        crashes = timeline.list_crashes(self.index)
+        self._last_crash_time = crashes[self._crash_count - 1].time if self._crash_count else -1
+        self._crash_time = self._restart_time = NEVER
+        if self._crash_count < len(crashes):
+            crash = crashes[self._crash_count]
+            self._crash_time = crash.time
+            self._restart_time = min(crash.time + crash.downtime, timeline.run_config.plan.end)
+        timers: list[tuple[int, Timer]] = []
+        time = self._stage_time = timeline.find_next_stage(self.index, now)
+        while time < NEVER:
+            timers.append((time, CallbackTimer(self.commit_if_requested)))
+            time = timeline.find_next_stage(self.index, time)
+        stage_times = [stage.time for stage in timeline.stages]
+        for later in timeline.list_revisions(self.index):
+            if later.time > now and later.time not in stage_times:
+                timers.append((later.time, CallbackTimer(partial(self._apply_revision, later))))
+        for timer in self._timeline_timers:
+            timer.cancel()
+        self._timeline_timers = [timer for _, timer in timers]
+        for index, (time, timer) in enumerate(timers):
+            self.context.insert_timer(timer, time, index - len(timers))
 
     def _apply_revision(self, revision: PlanRevision) -> None:
-        self.context.plan = self._revise_plan(revision, self.now)
+        self.context.plan = self.timeline.build_known_plan(revision, self.now)
         self.agent.apply_plan_update(revision.routing_tables)
         self._traffic.apply_plan_update()
 
-    def _enter_branch(self) -> None:
-        """Adopt the branch's radios, plan, forecast and settings, before any event at its time."""
-        run_config, context, time = self._run_config, self.context, self._branch_time
-        self._branch_time = NEVER
+    def _enter_stage(self) -> None:
+        """Adopt a stage's radios, plan, forecast and settings, before any event at its time."""
+        timeline, context, time = self.timeline, self.context, self._stage_time
+        old, new = timeline.get_stage(time - 1), timeline.get_stage(time)
+        self._stage_time = timeline.find_next_stage(self.index, time)
         self._traffic.submit_due(time - 1)
-        old_radio = run_config.get_known_radio(time - 1)
+        changed_links = timeline.list_changed_links(self.index, time)
         for peer, channels in self._channels.items():
             span = self.agent.neighbors[peer].span
             for channel, transmitter in zip(channels, span.transmitters, strict=True):
-                if not has_equal_rows(old_radio, run_config.radio, channel.link):
+                if channel.link in changed_links:
                     transmitter.preempt()
-                    channel.schedule.load_table(run_config.radio, channel.link)
+                    channel.schedule.load_table(new.radio, channel.link)
                     channel.schedule.seek(self.now)
-        revisions = [item for item in run_config.list_revisions(self.index) if item.time == time]
+        revisions = [item for item in timeline.list_revisions(self.index) if item.time == time]
         if not revisions:
             for neighbor in list(self.agent.neighbors.values()):
                 neighbor.apply_plan_update()
             return
-        flows, settings = context.plan.flows, context.settings
-        context.settings = run_config.get_known_settings(time)
-        context.plan = self._revise_plan(revisions[-1], time)
-        if context.settings != settings:
-            self.agent.load_settings(revisions[-1].routing_tables, settings)
+        context.settings = new.settings
+        context.plan = timeline.build_known_plan(revisions[-1], time)
+        if new.settings != old.settings:
+            self.agent.load_settings(revisions[-1].routing_tables, old.settings)
         self.agent.apply_plan_update(revisions[-1].routing_tables)
         self._traffic.apply_plan_update()
-        if context.plan.flows is not flows or context.settings != settings:
+        if new.flows is not old.flows or new.settings != old.settings:
             self._traffic.reload_flows()
 
     def _list_busy_times(self) -> tuple[int, ...]:

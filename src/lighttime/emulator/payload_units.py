@@ -32,6 +32,11 @@ class ByteAddressing:
         self._pages: dict[int, _Page | None] = {}
         self._last_page: _Page | None = None
 
+    def load_flows(self, flows: Sequence[Flow]) -> None:
+        """Follow `flows`, which have the same submissions so far."""
+        self._flows, self._flow_count = flows, len(flows)
+        self._pages, self._last_page = {}, None
+
     def convert_bundles(self, header: Header, first: int, count: int) -> tuple[Header, int, int]:
         """Return the one-byte bundles for whole listed submissions, and others unchanged."""
         stream: int = header.stream

@@ -53,12 +53,16 @@ class FlowTable:
         return indexes
 
 
-_LATEST_TABLE: Final = [FlowTable([])]
+# The latest first. Around a change of the forecast, a process has nodes with several.
+_RECENT_TABLES: Final[list[FlowTable]] = []
+_MAX_RECENT_COUNT: Final = 3
 
 
 def get_flow_table(plan: Plan) -> FlowTable:
     """Return the table of `plan`, which its revisions and all its nodes share."""
-    table = _LATEST_TABLE[0]
-    if table.flows is not plan.flows:
-        table = _LATEST_TABLE[0] = FlowTable(plan.flows)
+    for table in _RECENT_TABLES:
+        if table.flows is plan.flows:
+            return table
+    table = FlowTable(plan.flows)
+    _RECENT_TABLES[:] = table, *_RECENT_TABLES[: _MAX_RECENT_COUNT - 1]
     return table

@@ -3,20 +3,9 @@
 import functools
 from pathlib import Path
 
-import msgspec
-import numpy as np
-import xxhash
-
+from lighttime.plan.digest import compute_digest as compute_digest
 from lighttime.plan.plugins import LOSS_MODELS, ROUTERS, TIMER_POLICIES, PluginGroup
 from lighttime.plan.settings import Settings
-
-
-def compute_digest(value: object) -> str:
-    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(value, enc_hook=_encode_array))
-
-
-def _encode_array(array: object) -> bytes:
-    return np.asarray(array).tobytes()
 
 
 @functools.cache

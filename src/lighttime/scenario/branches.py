@@ -82,6 +82,13 @@ def get_base_scenario(scenario: Scenario) -> Scenario:
     return replace(scenario, plan=plan, revisions=branch.revisions, branch=None, **inputs)
 
 
+def remove_change(scenario: Scenario) -> Scenario:
+    """Return the past that all options at the branch of `scenario` share. It keeps added links."""
+    assert scenario.branch
+    branch = structs.replace(scenario.branch, change=Change("", time=scenario.branch.time))
+    return replace(get_base_scenario(scenario), branch=branch, seed=branch.past_seed)
+
+
 def _add_links(scenario: Scenario, contacts: Sequence[NewContact]) -> Scenario:
     """Return `scenario` with an empty link for each link of `contacts` that it lacks."""
     plan = scenario.plan

@@ -6,9 +6,8 @@ from typing import TYPE_CHECKING, Literal
 import msgspec
 
 from lighttime.plan.constants import NEVER
-from lighttime.plan.model import ContactTable, Flow, IntArray, Plan
+from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.settings import Settings
-from lighttime.scenario.intervals import has_equal_rows
 
 if TYPE_CHECKING:
     from lighttime.scenario.change_types import ResolvedBranch
@@ -97,30 +96,6 @@ class RunConfig:
     # For replays with other passes. None with `tune --target`, and in version 0.3.0 or earlier.
     contact_inputs: "ContactInputs | None" = None
     branch: "ResolvedBranch | None" = None
-
-    def get_known_radio(self, time: int) -> ContactTable:
-        """Return the table that transmitters follow at `time`."""
-        return self.branch.radio if self.branch and time < self.branch.source.time else self.radio
-
-    def get_known_settings(self, time: int) -> Settings:
-        """Return the settings that nodes have at `time`."""
-        is_branched = self.branch and time >= self.branch.source.time
-        return self.branch.settings if self.branch and is_branched else self.settings
-
-    def get_known_flows(self, time: int) -> list[Flow]:
-        """Return the traffic forecast that nodes have at `time`."""
-        source = self.branch and self.branch.source
-        is_replaced = source and source.change.products and time < source.time
-        return source.flows if source and is_replaced else self.plan.flows
-
-    def find_branch_time(self, node: int) -> int:
-        """Return when the branch changes the plan or the radios of `node`, or NEVER."""
-        if self.branch is None:
-            return NEVER
-        time, links = self.branch.source.time, self.plan.get_outbound_links(node)
-        is_revised = any(revision.time == time for revision in self.list_revisions(node))
-        is_same = all(has_equal_rows(self.radio, self.branch.radio, link) for link in links)
-        return time if is_revised or not is_same else NEVER
 
     def list_revisions(self, node: int) -> list[PlanRevision]:
         """Return the plans that `node` knows, by time; the first is from time 0."""

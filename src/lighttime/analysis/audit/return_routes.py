@@ -11,13 +11,15 @@ from lighttime.plan.overrides import get_hop_settings
 from lighttime.plan.plugins import ROUTERS
 from lighttime.plan.settings import Settings
 from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.timeline import Timeline
 
 _HOP_MARGIN: Final = MINUTE
 
 
 def _list_settings(run_config: RunConfig) -> list[Settings]:
     """Return the settings at the plan's start and at its end, which a branch can change."""
-    return [run_config.get_known_settings(time) for time in (0, run_config.plan.end)]
+    timeline = Timeline(run_config)
+    return [timeline.get_stage(time).settings for time in (0, run_config.plan.end)]
 
 
 def _find_last_departures(run_config: RunConfig, contacts: ContactTable, node: int) -> IntArray:

@@ -1,0 +1,76 @@
+"""What changes during a run, and when: contacts, crashes, plan updates, settings and forecasts.
+
+A node reads its future only through a `Timeline`, so `EmulatedNode.load_timeline` can replace it.
+journal/timeline.md has the reasons for this design.
+"""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+from lighttime.plan.constants import NEVER
+from lighttime.plan.model import ContactTable, Flow, Plan
+from lighttime.plan.settings import Settings
+from lighttime.scenario.intervals import has_equal_rows
+from lighttime.scenario.run_config import Crash, PlanRevision, RunConfig
+
+
+class Stage(NamedTuple):
+    """What holds from `time` until the next stage. No node knows it earlier."""
+
+    time: int
+    radio: ContactTable  # see `RunConfig.radio`
+    settings: Settings
+    flows: list[Flow]  # the list of the previous stage, unless the forecast changes
+    seed: int  # of the segment losses
+
+
+def _list_stages(run_config: RunConfig) -> list[Stage]:
+    branch, flows = run_config.branch, run_config.plan.flows
+    last = Stage(0, run_config.radio, run_config.settings, flows, run_config.seed)
+    if branch is None:
+        return [last]
+    source = branch.source
+    past_flows = source.flows if source.change.products else flows
+    first = Stage(0, branch.radio, run_config.settings, past_flows, source.past_seed)
+    last = last._replace(time=source.time, settings=branch.settings)
+    return [first, last] if source.time else [last]
+
+
+class Timeline:
+    """A view of `run_config`, in which every query is by plan time."""
+
+    def __init__(self, run_config: RunConfig) -> None:
+        self.run_config = run_config
+        self.stages = _list_stages(run_config)  # by time; the first is from time 0
+
+    def get_stage(self, time: int) -> Stage:
+        return [stage for stage in self.stages if stage.time <= time][-1]
+
+    def list_crashes(self, node: int) -> list[Crash]:
+        return [crash for crash in self.run_config.crashes if crash.node == node]
+
+    def list_revisions(self, node: int) -> list[PlanRevision]:
+        return self.run_config.list_revisions(node)
+
+    def build_known_plan(self, revision: PlanRevision, time: int) -> Plan:
+        """Return the plan of a node that has `revision` at `time`."""
+        plan = self.run_config.plan
+        if not self.run_config.revisions:
+            return plan
+        return replace(plan, contacts=revision.contacts, flows=self.get_stage(time).flows)
+
+    def list_changed_links(self, node: int, time: int) -> list[int]:
+        """Return the links of `node` whose radio schedule a stage replaces at `time`."""
+        old, new = self.get_stage(time - 1).radio, self.get_stage(time).radio
+        links = self.run_config.plan.get_outbound_links(node)
+        return [link for link in links if not has_equal_rows(old, new, link)]
+
+    def find_next_stage(self, node: int, after: int) -> int:
+        """Return when a stage next changes the plan or the radios of `node`, or NEVER."""
+        for stage in self.stages:
+            if stage.time > after and (
+                any(revision.time == stage.time for revision in self.list_revisions(node))
+                or self.list_changed_links(node, stage.time)
+            ):
+                return stage.time
+        return NEVER
