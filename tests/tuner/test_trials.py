@@ -73,7 +73,7 @@ def test_fewer_trials_run_at_once_if_one_exceeds_its_share_of_the_memory(monkeyp
     runner = create_runner(make_relay_scenario(), 8, memory_bytes=1000)
     assert runner.run_trials("", TRIALS) == [None, None]
     assert (runner.worker_count, runner.error_count) == (1, 2)
-    monkeypatch.setattr(simulation, "_exceeds_memory", lambda _, limit: limit < 400)
+    monkeypatch.setattr(simulation, "exceeds_memory", lambda _, limit: limit < 400)
     runner = create_runner(make_relay_scenario(), 8, memory_bytes=1000)
     assert all(runner.run_trials("", TRIALS))
     assert (runner.worker_count, runner.error_count) == (2, 0)

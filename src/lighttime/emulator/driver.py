@@ -1,5 +1,6 @@
 """What the callers of an in-process replay use, whether it has one process or several."""
 
+from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
 from lighttime.plan.constants import HOUR
@@ -36,6 +37,12 @@ class Driver(Protocol):
     def list_counters(self) -> list[NodeCounters]: ...
 
     def get_child_usage(self) -> ChildUsage: ...
+
+    def save_nodes(self, directory: Path) -> list[bytes]:
+        """Write the `Snapshot` of `now`, and return the ledger rows that it no longer has.
+
+        The driver must have started from a `Snapshot`, and loaded no other timeline.
+        """
 
     def close(self) -> list[bytes]:
         """End the run at `now`, and return the remaining ledger rows."""

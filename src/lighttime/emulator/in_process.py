@@ -1,10 +1,12 @@
 """The in-process driver: many nodes in one process, with stores in memory."""
 
+from pathlib import Path
 from typing import Final
 
 from lighttime.emulator.driver import ChildUsage, NodeCounters
 from lighttime.emulator.frame import Frame, carries_signal
 from lighttime.emulator.node import EmulatedNode
+from lighttime.emulator.node_snapshots import NodeFiles
 from lighttime.ledger.schema import FAILED_PROCESS
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.garbage_collection import use_replay_thresholds
@@ -28,20 +30,38 @@ def _needs_sync(node: EmulatedNode) -> bool:
 
 
 class LocalDriver:
-    """A `Driver` of the nodes `indexes`. A subclass orders their events and carries frames."""
+    """A `Driver` of the nodes `indexes`. A subclass orders their events and carries frames.
+
+    With `files`, it continues their snapshot on the timeline of `run_config`.
+    """
 
     def __init__(
-        self, run_config: RunConfig, indexes: list[int], stores: list[MemoryStore] | None
+        self,
+        run_config: RunConfig,
+        indexes: list[int],
+        stores: list[MemoryStore] | None,
+        files: NodeFiles | None,
     ) -> None:
         self._run_config = run_config
-        self.now = 0
+        self._files = files
+        self.now: int = files.snapshot.time if files else 0
         self.event_count = 0
+        self._frame_count = 0
         self._syncs_frames = stores is not None
-        self.stores = stores or [MemoryStore() for _ in indexes]
-        self.nodes = [
-            EmulatedNode(run_config, index, store)
-            for index, store in zip(indexes, self.stores, strict=True)
-        ]
+        self.stores: list[MemoryStore] = []
+        self.nodes: list[EmulatedNode] = []
+        timeline = Timeline(run_config)
+        for position, index in enumerate(indexes):
+            if files and files.snapshot.directory:
+                node, store, frame_count = files.read_node(index)
+                self._frame_count = max(self._frame_count, frame_count)
+                if run_config is not files.run_config:
+                    node.load_timeline(timeline)
+            else:
+                store = stores[position] if stores else MemoryStore()
+                node = EmulatedNode(run_config, index, store)
+            self.stores.append(store)
+            self.nodes.append(node)
         self._heap = HeapCollapser()
         is_large = len(run_config.plan.nodes) >= _MIN_HUGE_HEAP_NODE_COUNT
         self._heap_check_count = 0 if is_large else UNLIMITED
@@ -63,16 +83,17 @@ class LocalDriver:
     def get_child_usage(self) -> ChildUsage:
         return ChildUsage()
 
+    def save_nodes(self, directory: Path) -> list[bytes]:
+        assert self._files and self._run_config is self._files.run_config
+        rows = self.take_ledger_rows()
+        for node, store in zip(self.nodes, self.stores, strict=True):
+            self._files.write_node(node, store, self._frame_count, directory)
+        return rows
+
     def close(self) -> list[bytes]:
         for node in self.nodes:
             node.close(self.now)
         return [store.get_ledger_rows() for store in self.stores]
-
-    def load_timeline(self, run_config: RunConfig) -> None:
-        """Continue with `run_config`; see `EmulatedNode.load_timeline`."""
-        self._run_config, timeline = run_config, Timeline(run_config)
-        for node in self.nodes:
-            node.load_timeline(timeline)
 
     def _run_event(self, position: int, time: int) -> int:
         """Process the event of `nodes[position]` at `time`, and return the time of its next one."""
@@ -112,9 +133,13 @@ class Simulation(LocalDriver):
     Frames wait for syncs only if the caller supplies `stores`, as it must for `restart_node`.
     """
 
-    def __init__(self, run_config: RunConfig, stores: list[MemoryStore] | None = None) -> None:
-        super().__init__(run_config, list(range(len(run_config.plan.nodes))), stores)
-        self._frame_count = 0
+    def __init__(
+        self,
+        run_config: RunConfig,
+        stores: list[MemoryStore] | None = None,
+        files: NodeFiles | None = None,
+    ) -> None:
+        super().__init__(run_config, list(range(len(run_config.plan.nodes))), stores, files)
         self._queue = Scheduler(0)
         self._wakeups = [Timer() for _ in self.nodes]  # their `order` is the node index
         for node in self.nodes:
@@ -126,8 +151,10 @@ class Simulation(LocalDriver):
             self._queue.insert_timer(wakeup, time, index)
 
     def load_timeline(self, run_config: RunConfig) -> None:
-        super().load_timeline(run_config)
+        """Continue with `run_config`; see `EmulatedNode.load_timeline`."""
+        self._run_config, timeline = run_config, Timeline(run_config)
         for node in self.nodes:
+            node.load_timeline(timeline)
             self.schedule_node(node.index, node.get_next_time())
 
     def run_until(self, end: int) -> None:

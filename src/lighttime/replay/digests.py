@@ -1,11 +1,13 @@
 """Digests that decide whether a stored result can be reused."""
 
 import functools
+from dataclasses import replace
 from pathlib import Path
 
 from lighttime.plan.digest import compute_digest as compute_digest
 from lighttime.plan.plugins import LOSS_MODELS, ROUTERS, TIMER_POLICIES, PluginGroup
 from lighttime.plan.settings import Settings
+from lighttime.scenario.model import Scenario
 
 
 @functools.cache
@@ -28,6 +30,11 @@ def compute_plugin_digest(settings: Settings) -> str:
         LOSS_MODELS: settings.loss_model,
     }
     return compute_digest([_digest_plugin(group, name) for group, name in names.items()])
+
+
+def remove_locations(scenario: Scenario) -> Scenario:
+    """Return `scenario` without the paths and line numbers that only its messages have."""
+    return replace(scenario, warnings=[], flow_locations={}, backlog_lines={})
 
 
 def compute_context_digest(value: object) -> str:

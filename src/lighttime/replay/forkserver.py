@@ -11,6 +11,7 @@ import sys
 import traceback
 from multiprocessing.connection import Connection
 
+from lighttime.emulator.node_snapshots import import_state_modules
 from lighttime.plan.garbage_collection import reduce_garbage_collection
 from lighttime.protocol.routing import factory
 from lighttime.replay import worker
@@ -20,10 +21,10 @@ def _serve_trials(connection: Connection) -> None:
     worker.initialize_worker()
     connection.send(os.getpid())
     sys.path[:] = connection.recv()  # for plugins, and for the class of the model
-    model = connection.recv()
+    model, directory = connection.recv()
     while True:
         trial, limits = connection.recv()
-        connection.send(worker.run_trial(model, trial, None, limits, connection.send))
+        connection.send(worker.run_trial(model, trial, None, limits, connection.send, directory))
 
 
 def _run_worker(descriptor: int) -> None:
@@ -39,6 +40,7 @@ def _run_worker(descriptor: int) -> None:
 def main() -> None:
     reduce_garbage_collection()
     factory.warm_up()
+    import_state_modules()
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel then reaps the workers
     requests = socket.socket(fileno=sys.stdin.fileno())
     while descriptors := socket.recv_fds(requests, 1, 1)[1]:

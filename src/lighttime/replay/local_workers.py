@@ -16,6 +16,8 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from multiprocessing.connection import Connection
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any, Final, NamedTuple
 
 from msgspec import structs
@@ -75,6 +77,7 @@ class LocalWorkers:
 
     def __init__(self, model: SampleModel, worker_count: int) -> None:
         self._model = model
+        self._directory = TemporaryDirectory(prefix="lighttime-", ignore_cleanup_errors=True)
         self._threads = ThreadPoolExecutor(worker_count)
         self._idle_workers: list[_Worker] = []
         self._jobs: dict[Future[TrialResult], _Job] = {}
@@ -98,6 +101,7 @@ class LocalWorkers:
             self.kill_trial(future)
         self._threads.shutdown()
         self._close_idle_workers()
+        self._directory.cleanup()
 
     def _close_idle_workers(self) -> None:
         with contextlib.suppress(IndexError):
@@ -110,13 +114,15 @@ class LocalWorkers:
         try:
             worker = self._idle_workers.pop()
         except IndexError:
-            worker, messages = _start_worker(job.cancel_event), [sys.path, self._model]
+            worker = _start_worker(job.cancel_event)
+            messages = [sys.path, (self._model, Path(self._directory.name))]
         try:
             for message in messages:
                 worker.connection.send(message)
             seconds = max(0, end_time - time.monotonic())  # a worker's start can take seconds
             worker.connection.send((trial, structs.replace(limits, seconds=seconds)))
-            receive = partial(_receive_message, *worker, job.cancel_event, limits.job_count > 1)
+            has_shards = max(limits.job_count, limits.past_job_count) > 1
+            receive = partial(_receive_message, *worker, job.cancel_event, has_shards)
             while not isinstance(result := receive(), TrialResult):
                 job.progress = result
         except Exception as error:

@@ -16,6 +16,7 @@ from lighttime.replay.digests import (
     compute_context_digest,
     compute_digest,
     compute_plugin_digest,
+    remove_locations,
 )
 from lighttime.replay.samples import SampleModel
 from lighttime.replay.simulation import TrialResult
@@ -36,8 +37,7 @@ class TrialLog:
 
     def __init__(self, directory: Path | None, model: SampleModel) -> None:
         self.path = directory / TRIAL_LOG_NAME if directory else None
-        # These fields hold only paths and line numbers for messages.
-        scenario = replace(model.scenario, warnings=[], flow_locations={}, backlog_lines={})
+        scenario = remove_locations(model.scenario)
         self._context = compute_context_digest(replace(model, scenario=scenario))
         self._branch_changes = [scenario.branch.change] if scenario.branch else []
         self.results: dict[str, TrialResult] = {}

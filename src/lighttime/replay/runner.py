@@ -34,7 +34,13 @@ from lighttime.replay.pools import PoolAllocator, Reservation, WorkerPool
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.simulation import MAX_TIMEOUT, ReplayLimits, TrialResult, probe_replay
 from lighttime.replay.trial_cost import TrialCost
-from lighttime.replay.worker import INPUT_ERROR_PREFIX, Trial, TrialDriver, list_trials
+from lighttime.replay.worker import (
+    INPUT_ERROR_PREFIX,
+    Trial,
+    TrialDriver,
+    identify_past,
+    list_trials,
+)
 from lighttime.scenario.changes import Change
 
 MEMORY_SHARE: Final = 0.7  # of the available memory, for all local trials together
@@ -43,6 +49,7 @@ WORKER_MEMORY_PER_CONTACT: Final = 1000
 ABORT_TIMEOUT: Final = 2  # seconds after a deadline for which a batch awaits its aborted trials
 ABORT_SHARE: Final = 0.01  # of the time for which such a trial has run, if that is longer
 TIMING_SECONDS: Final = 20
+MIN_FORKED_SECONDS: Final = 0.5  # of a whole replay; a shorter one costs less than a snapshot saves
 POLL_INTERVAL: Final = 0.2  # seconds between checks for a returned host, a deadline or a stop
 MAX_WORKER_FAILURE_COUNT: Final = 8  # per trial; more suggest that the trial itself is the cause
 # A trial on a host or an executor is duplicated once it has taken this multiple of the longest
@@ -140,6 +147,8 @@ class TrialRunner:
         self._running: dict[Future[TrialResult], _RunningTrial] = {}
         self._pending: dict[str, Trial] = {}  # by key, in the order of submission
         self._requested_keys: set[str] = set()  # of the last call of `_set_pending`
+        self._past_keys: dict[str, str | None] = {}  # of all requested trials
+        self._past_user_counts: Counter[str | None] = Counter()
         self._worker_failures: Counter[str] = Counter()
         self._max_seconds = 0.0  # the longest finished trial, from its submission
         self._failed_keys: set[str] = set()
@@ -309,6 +318,9 @@ class TrialRunner:
         self._needed_keys = set(requested)
         requested |= {self._log.compute_key(trial): trial for trial in next_trials}
         self._requested_keys = set(requested)
+        for key in requested.keys() - self._past_keys.keys():
+            self._past_keys[key] = identify_past(self.model, requested[key])
+            self._past_user_counts[self._past_keys[key]] += not self._is_final(key, UNLIMITED)
         self._pending = {
             key: trial
             for key, trial in requested.items()
@@ -372,12 +384,28 @@ class TrialRunner:
             )
             if reservation := self._allocator.reserve_worker(trial.load, request):
                 limits = ReplayLimits(
-                    seconds, reservation.memory_bytes, max_burst_count, reservation.core_count
+                    *(seconds, reservation.memory_bytes, max_burst_count, reservation.core_count),
+                    self._count_past_jobs(key, reservation),
                 )
                 future = reservation.pool.submit_trial(self._pending.pop(key), limits)
                 self._running[future] = _RunningTrial(key, trial, reservation, time.monotonic())
             else:
                 max_load = trial.load
+
+    def _count_past_jobs(self, key: str, reservation: Reservation) -> int:
+        """Return `ReplayLimits.past_job_count`: the cores of the trials that await the past."""
+        past_key, pool = self._past_keys[key], reservation.pool
+        if not past_key or self._cost.cpu_seconds < MIN_FORKED_SECONDS:
+            return 0
+        if self._past_user_counts[past_key] < 2:
+            return 0
+        if reservation.core_count == 1:
+            return 1
+        waiting_keys = self._get_running_keys() | self._pending.keys()
+        user_count = sum(self._past_keys[other] == past_key for other in waiting_keys)
+        core_count = min(pool.core_count, user_count * reservation.core_count)
+        node_count = len(self.model.scenario.plan.nodes)
+        return max(reservation.core_count, choose_job_count(node_count, core_count))
 
     def _collect_results(self) -> set[str]:
         """Return the keys of the ended trials. `wait` can miss a future that Dask cancelled."""

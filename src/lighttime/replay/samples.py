@@ -20,7 +20,7 @@ from lighttime.scenario.intervals import (
     select_rows,
 )
 from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
-from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.resolve import TableBuilder, build_run_config
 from lighttime.scenario.run_config import RunConfig
 
 Outages = tuple[IntArray, IntArray, IntArray]  # `offsets`, `start` and `end` of `remove_windows`
@@ -171,9 +171,14 @@ class SampleModel:
         scenario = replace(self.scenario, actual=self._sample_contacts(sample), seed=sample.seed)
         return change_scenario(scenario, sample.stress) if sample.stress else scenario
 
-    def resolve_scenario(self, scenario: Scenario, variant_index: int | None) -> RunConfig:
+    def resolve_scenario(
+        self,
+        scenario: Scenario,
+        variant_index: int | None,
+        build_tables: TableBuilder | None = None,
+    ) -> RunConfig:
         """Return the input of a replay of `scenario`. Only other software has variants."""
-        return build_run_config(scenario, payload_mode="virtual")
+        return build_run_config(scenario, payload_mode="virtual", build_tables=build_tables)
 
     def draw_samples(self, seed: int, purpose: str, count: int) -> list[Sample]:
         """Return `count` samples, or the only one. Each `purpose` has its own sequence."""

@@ -18,6 +18,7 @@ from lighttime.replay.ledger_digest import LedgerDigest
 from lighttime.replay.meter import OutcomeMeter, stack_rows
 from lighttime.replay.missed_traffic import PrefixOutcome
 from lighttime.replay.outcome import FirstMisses, Outcome
+from lighttime.replay.past import Cost, Past
 from lighttime.scenario.run_config import RunConfig
 
 MAX_TIMEOUT: Final = 1e8  # seconds; within the range of `setitimer`
@@ -29,6 +30,9 @@ class ReplayLimits(msgspec.Struct, frozen=True):
     memory_bytes: int | None = None  # resident in the whole process and its shards
     burst_count: int = UNLIMITED  # see `Outcome.burst_count`
     job_count: int = 1  # processes; no result depends on it
+    # The cores for a past from which the trial forks, if it has to replay that for the others.
+    # With 0, it starts at plan time 0. No result depends on that either.
+    past_job_count: int = 0
 
 
 class TrialResult(msgspec.Struct, frozen=True):
@@ -45,6 +49,7 @@ class TrialResult(msgspec.Struct, frozen=True):
     digest: str = ""  # that `run` gives; only with `deliveries`
     prefix: PrefixOutcome | None = None  # only without `outcome`
     cpu_seconds: float = 0  # 0 on node processes
+    fork_time: int = 0  # up to which it had a shared past, which both durations include
 
 
 def compute_progress(plan: Plan, plan_time: int) -> float:
@@ -53,7 +58,7 @@ def compute_progress(plan: Plan, plan_time: int) -> float:
     return min(1, plan_time / max(1, traffic_end, plan.end // 2))
 
 
-def _exceeds_memory(driver: Driver, limit: int | None) -> bool:
+def exceeds_memory(driver: Driver, limit: int | None) -> bool:
     child_bytes = driver.get_child_usage().memory_bytes
     return limit is not None and get_resident_bytes(os.getpid()) + child_bytes > limit
 
@@ -64,6 +69,7 @@ def stream_replay(
     add_rows: Callable[[list[bytes]], int],
     drain_interval: float,
     should_stop: Callable[[Driver], bool] = lambda _: False,
+    past: Past | None = None,
 ) -> TrialResult:
     """Pass each node's new ledger rows to `add_rows` until the plan ends or a limit is reached.
 
@@ -72,15 +78,19 @@ def stream_replay(
     The limits are polled, because an exception from a signal handler aborts code compiled by mypyc.
     """
     end_time = time.monotonic() + limits.seconds
-    with open_driver(run_config, limits.job_count) as driver:
-        start_time = drain_time = time.monotonic()
-        start_cpu_time = time.thread_time()
-        burst_count, is_out_of_memory, is_stopped = 0, False, False
-        for step_end in list_step_ends(run_config.plan.end):
+    burst_count, is_out_of_memory, is_stopped = 0, False, False
+    for ledgers in past.read_rows() if past else ():
+        burst_count = add_rows(ledgers)
+    past_cost, snapshot = (past.read_cost(), past.snapshot) if past else (Cost(), None)
+    with open_driver(run_config, limits.job_count, snapshot=snapshot) as driver:
+        drain_time, fork_time = time.monotonic(), driver.now
+        start_time = drain_time - past_cost.seconds
+        start_cpu_time = time.thread_time() - past_cost.cpu_seconds
+        for step_end in (end for end in list_step_ends(run_config.plan.end) if end >= fork_time):
             now = time.monotonic()
             if now >= drain_time + drain_interval:
                 burst_count = add_rows(driver.take_ledger_rows())
-                is_out_of_memory = _exceeds_memory(driver, limits.memory_bytes)
+                is_out_of_memory = exceeds_memory(driver, limits.memory_bytes)
                 is_stopped, drain_time = should_stop(driver), time.monotonic()
             if is_out_of_memory or is_stopped or now > end_time or burst_count > limits.burst_count:
                 break
@@ -89,7 +99,8 @@ def stream_replay(
         cpu_seconds = time.thread_time() - start_cpu_time + driver.get_child_usage().cpu_seconds
         seconds, plan_time = time.monotonic() - start_time, driver.now
         del driver  # the collection at the end of the context then frees the nodes
-    return TrialResult(seconds, burst_count, plan_time, is_out_of_memory, cpu_seconds=cpu_seconds)
+    values = seconds, burst_count, plan_time, is_out_of_memory
+    return TrialResult(*values, cpu_seconds=cpu_seconds, fork_time=fork_time)
 
 
 def _add_outcome(result: TrialResult, meter: OutcomeMeter, plan: Plan) -> TrialResult:
@@ -106,6 +117,7 @@ def measure_replay(
     *,
     records_deliveries: bool = False,
     on_progress: Callable[[float], object] = lambda _: None,
+    past: Past | None = None,
 ) -> TrialResult:
     """`on_progress` gets the result of `compute_progress`, once per `DRAIN_INTERVAL`."""
 
@@ -121,7 +133,7 @@ def measure_replay(
             digest.add_rows(ledgers)
         return meter.add_rows(ledgers)
 
-    result = stream_replay(run_config, limits, add_rows, DRAIN_INTERVAL, report_progress)
+    result = stream_replay(run_config, limits, add_rows, DRAIN_INTERVAL, report_progress, past)
     if records_deliveries and result.plan_time >= run_config.plan.end:
         result = msgspec.structs.replace(result, digest=digest.format_digest())
     return _add_outcome(result, meter, run_config.plan)

@@ -1,5 +1,6 @@
 """Resolution of a scenario and the run options into a `RunConfig`."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
@@ -52,6 +53,8 @@ from lighttime.scenario.traffic_limit import check_traffic_limit
 from lighttime.scenario.usable_time import restore_schedule
 from lighttime.solvers.route_samples import limit_fragment_sizes
 from lighttime.solvers.tables import build_routing_tables
+
+TableBuilder = Callable[[Plan, Settings], dict[str, IntArray]]
 
 
 def resolve_plan(
@@ -131,13 +134,13 @@ def _merge_crashes(crashes: list[Crash], plan_end: int) -> list[Crash]:
 
 
 def _plan_first_revision(
-    scenario: Scenario, plan: Plan, settings: Settings
+    scenario: Scenario, plan: Plan, settings: Settings, build_tables: TableBuilder
 ) -> tuple[Plan, dict[str, IntArray]]:
     """Return `plan` with its fragment sizes, and the routing tables of its first revision."""
     raise_problems(check_traffic_limit(scenario, plan, settings))
     revisions = scenario.revisions
     first_plan = replace(plan, contacts=revisions[0].contacts) if revisions else plan
-    tables = build_routing_tables(first_plan, settings)
+    tables = build_tables(first_plan, settings)
     plan = replace(plan, flows=limit_fragment_sizes(first_plan, settings, tables))
     plan = choose_backlog_fragments(scenario, plan, settings)
     raise_problems(check_traffic_limit(scenario, plan, settings))  # with the routes' fragment sizes
@@ -145,11 +148,15 @@ def _plan_first_revision(
 
 
 def _plan_revision(
-    scenario: Scenario, plan: Plan, settings: Settings, revision: PlanRevision
+    scenario: Scenario,
+    plan: Plan,
+    settings: Settings,
+    revision: PlanRevision,
+    build_tables: TableBuilder,
 ) -> PlanRevision:
     """Return a later `revision` with its routing tables and fragment sizes."""
     revised_plan = replace(plan, contacts=revision.contacts)
-    tables = build_routing_tables(revised_plan, settings)
+    tables = build_tables(revised_plan, settings)
     flows = limit_fragment_sizes(revised_plan, settings, tables)
     raise_problems(check_traffic_limit(scenario, replace(plan, flows=flows), settings))
     tables[FRAGMENT_LIMITS_TABLE] = np.array([flow.max_fragment_size for flow in flows], np.int64)
@@ -180,8 +187,13 @@ def build_run_config(
     speed: float | None = None,
     load: float = 1.0,
     fast_forward: int = 0,
+    build_tables: TableBuilder | None = None,
 ) -> RunConfig:
-    """Resolve `scenario`. `settings` and `seed` replace its own; `duration` is in nanoseconds."""
+    """Resolve `scenario`. `settings` and `seed` replace its own; `duration` is in nanoseconds.
+
+    `build_tables` replaces `build_routing_tables`, for example with a cache.
+    """
+    build_tables = build_tables or build_routing_tables
     settings = settings or scenario.settings
     seed = scenario.seed if seed is None else seed
     if not isinstance(seed, int | np.integer):
@@ -208,7 +220,7 @@ def build_run_config(
     if source and not source.time:
         source = structs.replace(source, flows=plan.flows)
         plan = replace(plan, flows=change_products(plan.flows, source.change.products, 0))
-    plan, routing_tables = _plan_first_revision(scenario, plan, settings)
+    plan, routing_tables = _plan_first_revision(scenario, plan, settings, build_tables)
     if source:
         source = structs.replace(source, flows=plan.flows) if source.time else source
         branch = _resolve_branch(scenario, source, settings, radio)
@@ -219,10 +231,10 @@ def build_run_config(
     if source and source.time:
         plan = replace(plan, flows=change_products(plan.flows, source.change.products, source.time))
     for revision in scenario.revisions[1:]:
+        known = first_plan, settings
         if branch and revision.time >= branch.source.time:
-            revisions.append(_plan_revision(scenario, plan, branch.settings, revision))
-        else:
-            revisions.append(_plan_revision(scenario, first_plan, settings, revision))
+            known = plan, branch.settings
+        revisions.append(_plan_revision(scenario, *known, revision, build_tables))
     raise_problems(check_backlog_storage(scenario, plan, settings))
     raise_problems(check_backlog_deadlock(scenario, plan, settings))
     return RunConfig(

@@ -5,6 +5,7 @@ import os
 import pkgutil
 import shutil
 import signal
+import stat
 import threading
 from collections.abc import Callable
 from multiprocessing.connection import wait
@@ -21,6 +22,9 @@ from lighttime.plan.stall_detector import StallDetector
 
 HOST_MEMORY_SHARE: Final = 0.9  # of the available memory, for all trials together
 _DIRECTORY_PREFIX: Final = "lighttime-trial-"
+# Beside the trials' directories, for files that they share. It outlasts the gaps in a search.
+SHARED_DIRECTORY_NAME: Final = f"{_DIRECTORY_PREFIX}shared"
+_SHARED_TIMEOUT: Final = 60.0  # seconds without a trial
 _LOST_FORK_SERVER_STATUS: Final = 255
 
 
@@ -43,6 +47,7 @@ class TrialServer:
         self._processes: list[BaseProcess] = []  # by start time
         self._memory_limit = 0
         self._is_closed = False
+        self._cleanup_timer = threading.Timer(_SHARED_TIMEOUT, self._remove_shared_files)
         for path in directory.glob(f"{_DIRECTORY_PREFIX}*"):
             shutil.rmtree(path)
 
@@ -70,6 +75,11 @@ class TrialServer:
             with self._process_lock:
                 self._processes.remove(process)
                 status = process.exitcode
+                self._cleanup_timer.cancel()
+                timeout = 0 if self._is_closed else _SHARED_TIMEOUT
+                self._cleanup_timer = threading.Timer(timeout, self._remove_shared_files)
+                self._cleanup_timer.daemon = True
+                self._cleanup_timer.start()
         if is_out_of_memory:
             (directory / TRIAL_RESULT_NAME).write_bytes(b"")
         elif status in (-signal.SIGTERM, -signal.SIGKILL, _LOST_FORK_SERVER_STATUS):
@@ -81,12 +91,19 @@ class TrialServer:
     def close(self) -> None:
         """Interrupt all running and later trials."""
         self._is_closed = True
+        self._remove_shared_files()
+
+    def _remove_shared_files(self) -> None:
+        with self._process_lock:
+            if not self._processes:
+                shutil.rmtree(self._directory / SHARED_DIRECTORY_NAME, ignore_errors=True)
 
     def _start_process(self, process: BaseProcess) -> None:
         with self._process_lock:
             if not self._processes:
                 memory_bytes = describe_machine(self._directory).memory_bytes
                 self._memory_limit = int(HOST_MEMORY_SHARE * memory_bytes)
+            (self._directory / SHARED_DIRECTORY_NAME).mkdir(stat.S_IRWXU, exist_ok=True)
             process.start()
             self._processes.append(process)
 

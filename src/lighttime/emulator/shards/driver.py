@@ -17,9 +17,16 @@ from lighttime.emulator.capture.recorder import capture_simulation
 from lighttime.emulator.driver import ChildUsage, Driver, NodeCounters
 from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.load_forecast import LoadForecast, pack_loads
+from lighttime.emulator.node_snapshots import NodeFiles, Snapshot
 from lighttime.emulator.route_prefetch import count_prefetchers
 from lighttime.emulator.shards.mailbox import Mailbox
-from lighttime.emulator.shards.messages import CLOSE, SIGNAL_STATUS, ShardReply, ShardRequest
+from lighttime.emulator.shards.messages import (
+    CLOSE,
+    SIGNAL_STATUS,
+    ShardReply,
+    ShardRequest,
+    select_main_tables,
+)
 from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.scenario.run_config import RunConfig
 
@@ -67,10 +74,12 @@ class ShardedDriver:
         run_config: RunConfig,
         job_count: int,
         capture_directory: Path | None = None,
+        snapshot: Snapshot | None = None,
     ) -> None:
-        self.now = 0
+        self.now = snapshot.time if snapshot else 0
         node_count = len(run_config.plan.nodes)
-        prefetcher_count = count_prefetchers(run_config, job_count, _JOBS_PER_PREFETCHER)
+        main_config = select_main_tables(run_config, snapshot)
+        prefetcher_count = count_prefetchers(main_config, job_count, _JOBS_PER_PREFETCHER)
         shard_count = min(node_count, job_count - prefetcher_count)
         self._mailboxes = [resources.enter_context(closing(Mailbox())) for _ in range(shard_count)]
         self._connections: list[Connection] = []
@@ -90,13 +99,14 @@ class ShardedDriver:
                 | {"OPENBLAS_NUM_THREADS": "1", "PYTHONPATH": os.pathsep.join(map(str, sys.path))},
             )
             resources.callback(_end_server, self._server)
-        owners = pack_loads(LoadForecast(run_config).node_seconds, np.ones(shard_count))
+        owners = pack_loads(LoadForecast(main_config).node_seconds, np.ones(shard_count))
         self._shard_nodes = [np.flatnonzero(owners == item).tolist() for item in range(shard_count)]
         self._rows: list[list[bytes]] = [[] for _ in range(node_count)]
         self._command_count = self._reply_count = 0
         self.replies: list[ShardReply] = []  # the latest of each shard
         request = ShardRequest(
-            run_config, owners, prefetcher_count, capture_directory, descriptors, self._mailboxes
+            *(None if snapshot and snapshot.is_continued else run_config, snapshot, owners),
+            *(prefetcher_count, capture_directory, descriptors, self._mailboxes),
         )
         assert self._server.stdin
         with suppress(BrokenPipeError), self._server.stdin as pipe:
@@ -120,12 +130,17 @@ class ShardedDriver:
     def get_child_usage(self) -> ChildUsage:
         return ChildUsage(*map(sum, zip(*(reply.usage for reply in self.replies), strict=True)))
 
+    def save_nodes(self, directory: Path) -> list[bytes]:
+        self._send_command(directory)
+        self._receive_replies()
+        return self.take_ledger_rows()
+
     def close(self) -> list[bytes]:
         self._send_command(CLOSE)
         self._receive_replies()
         return self.take_ledger_rows()
 
-    def _send_command(self, command: int) -> None:
+    def _send_command(self, command: int | Path) -> None:
         for connection in self._connections:
             with suppress(ConnectionError):  # reading from it explains that
                 connection.send(command)
@@ -174,19 +189,28 @@ class ShardedDriver:
 
 @contextmanager
 def open_driver(
-    run_config: RunConfig, job_count: int = 1, capture_directory: Path | None = None
+    run_config: RunConfig,
+    job_count: int = 1,
+    capture_directory: Path | None = None,
+    snapshot: Snapshot | None = None,
 ) -> Iterator[Driver]:
-    """Start a replay on `job_count` cores. With 1, the nodes are in the calling process."""
+    """Start a replay on `job_count` cores. With 1, the nodes are in the calling process.
+
+    The time of `snapshot` must not exceed `find_load_limit` for its input and `run_config`.
+    """
     with ExitStack() as resources:
         if min(job_count, len(run_config.plan.nodes)) > 1:
-            yield ShardedDriver(resources, run_config, job_count, capture_directory)
+            yield ShardedDriver(resources, run_config, job_count, capture_directory, snapshot)
         else:
             resources.enter_context(use_replay_thresholds(len(run_config.plan.nodes)))
-            yield _create_simulation(run_config, capture_directory)
+            yield _create_simulation(run_config, capture_directory, snapshot)
 
 
-def _create_simulation(run_config: RunConfig, capture_directory: Path | None) -> Simulation:
-    simulation = Simulation(run_config)
+def _create_simulation(
+    run_config: RunConfig, capture_directory: Path | None, snapshot: Snapshot | None
+) -> Simulation:
+    files = NodeFiles(snapshot) if snapshot else None
+    simulation = Simulation(files.select_input(run_config) if files else run_config, None, files)
     if capture_directory:
         capture_simulation(simulation, run_config, capture_directory)
     return simulation

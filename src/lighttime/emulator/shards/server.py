@@ -14,6 +14,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Final
 
 import numpy as np
@@ -22,6 +23,7 @@ from lighttime.emulator.capture.recorder import capture_simulation
 from lighttime.emulator.driver import ChildUsage
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_process import warm_up
+from lighttime.emulator.node_snapshots import NodeFiles
 from lighttime.emulator.route_prefetch import prefetch_cost_tables
 from lighttime.emulator.shards import round_kernels
 from lighttime.emulator.shards.mailbox import Mailbox
@@ -31,6 +33,7 @@ from lighttime.emulator.shards.messages import (
     ShardLoad,
     ShardReply,
     ShardRequest,
+    select_main_tables,
 )
 from lighttime.emulator.shards.shard import Shard
 from lighttime.emulator.shared_cost_tables import share_cost_tables
@@ -40,6 +43,7 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.plan.huge_pages import remap_code_to_huge_pages
 from lighttime.plan.memory import get_anonymous_bytes
+from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.system_calls import set_parent_death_signal
 
@@ -58,7 +62,9 @@ def _send_error(connection: Connection, error: Exception) -> None:
         connection.send(error)
 
 
-def _serve_shard(request: ShardRequest, create_shard: Callable[[int], Shard], index: int) -> None:
+def _serve_shard(
+    request: ShardRequest, run_config: RunConfig, create_shard: Callable[[int], Shard], index: int
+) -> None:
     """Answer the start and each command, until killed or an error occurs."""
     for other, descriptor in enumerate(request.connection_descriptors):
         if other != index:
@@ -68,7 +74,7 @@ def _serve_shard(request: ShardRequest, create_shard: Callable[[int], Shard], in
     try:
         shard = create_shard(index)
         if request.capture_directory:
-            capture_simulation(shard, request.run_config, request.capture_directory)
+            capture_simulation(shard, run_config, request.capture_directory)
         rows, reply_number = shard.take_ledger_rows(), 0
         start_time, start_cpu_time = time.monotonic(), time.process_time()
         while True:
@@ -86,6 +92,8 @@ def _serve_shard(request: ShardRequest, create_shard: Callable[[int], Shard], in
             reply_number += 1
             if (command := connection.recv()) == CLOSE:
                 rows = shard.close()
+            elif isinstance(command, Path):
+                rows = shard.save_nodes(command)
             else:
                 shard.run_until(command)
                 rows = shard.take_ledger_rows()
@@ -118,11 +126,18 @@ def _await_end(shard_pids: list[int]) -> int:
 
 
 def _run_children(request: ShardRequest) -> int:
-    run_config, shard_count = request.run_config, len(request.row_mailboxes)
-    node_count = len(request.owners)
-    share_cost_tables(run_config.routing_tables)
+    files = NodeFiles(request.snapshot) if request.snapshot else None
+    run_config = files.select_input(request.run_config) if files else request.run_config
+    assert run_config
+    shard_count, node_count = len(request.row_mailboxes), len(request.owners)
+    for tables in [
+        run_config.routing_tables,
+        *(item.routing_tables for item in run_config.revisions),
+    ]:
+        share_cost_tables(tables)
     EmulatedNode(run_config, 0, MemoryStore())  # fills the caches of the plan
     table = round_kernels.create_round_table(shard_count, node_count)
+    table.progress_times[:] = files.snapshot.time if files else 0
     create_shard = partial(
         Shard,
         run_config,
@@ -131,18 +146,21 @@ def _run_children(request: ShardRequest) -> int:
         [Mailbox() for _ in range(shard_count)],
         build_contact_graph(run_config, np.ones(node_count, np.bool_)),
         shard_count + request.prefetcher_count <= count_usable_cores(),
+        files,
     )
+    serve_shard = partial(_serve_shard, request, run_config, create_shard)
     gc.freeze()  # a child's collections would copy the pages of the objects that they traverse
     signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED_SIGNALS)
     shard_pids, prefetcher_pids = [], []
     try:
         for index in range(shard_count):
-            shard_pids.append(_fork_child(partial(_serve_shard, request, create_shard, index)))
+            shard_pids.append(_fork_child(partial(serve_shard, index)))
         for descriptor in request.connection_descriptors:
             os.close(descriptor)
         nodes, part_count = [*range(node_count)], request.prefetcher_count
+        main_config = select_main_tables(run_config, request.snapshot)
         prefetch = partial(
-            prefetch_cost_tables, run_config, table.progress_times, nodes, part_count
+            prefetch_cost_tables, main_config, table.progress_times, nodes, part_count
         )
         for part in range(part_count):
             prefetcher_pids.append(_fork_child(partial(prefetch, part)))

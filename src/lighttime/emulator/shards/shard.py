@@ -12,6 +12,7 @@ from librt.strings import BytesWriter
 
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.in_process import LocalDriver
+from lighttime.emulator.node_snapshots import NodeFiles
 from lighttime.emulator.shards import round_kernels
 from lighttime.emulator.shards.mailbox import Mailbox
 from lighttime.emulator.shards.round_kernels import ARRIVAL_COUNT, RoundTable
@@ -34,10 +35,11 @@ class Shard(LocalDriver):
         mailboxes: list[Mailbox],
         graph: ContactGraph,
         may_spin: bool,
+        files: NodeFiles | None,
         index: int,
     ) -> None:
         self._node_array = np.flatnonzero(owners == index)
-        super().__init__(run_config, self._node_array.tolist(), None)
+        super().__init__(run_config, self._node_array.tolist(), None, files)
         self._index = index
         self._records, self._wait_rows = table.records, table.wait_rows
         self._progress_times = table.progress_times
@@ -50,7 +52,6 @@ class Shard(LocalDriver):
         self._link_sources: list[int] = run_config.plan.link_source.tolist()
         self._link_destinations: list[int] = run_config.plan.link_destination.tolist()
         self._writers: dict[int, BytesWriter] = {}  # by shard: this round's frames
-        self._frame_count = 0
         self.round_count = 0
         self.early_event_count = 0  # of the events that ran while the shard waited
         self.wait_time = 0  # wall nanoseconds

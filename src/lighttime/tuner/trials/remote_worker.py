@@ -9,6 +9,8 @@ from typing import Final
 
 import msgspec
 
+from lighttime.cluster.remote.trial_server import SHARED_DIRECTORY_NAME
+from lighttime.emulator.node_snapshots import import_state_modules
 from lighttime.plan.garbage_collection import reduce_garbage_collection
 from lighttime.protocol.routing import factory
 from lighttime.replay import worker
@@ -18,6 +20,7 @@ from lighttime.tuner.trials.remote import TrialArguments, load_model
 
 _SOURCE_DIGEST: Final = compute_source_digest()
 factory.warm_up()
+import_state_modules()
 
 
 def _exit_with_parent() -> None:
@@ -35,7 +38,9 @@ def serve_trial(input_directory: Path, encoded_arguments: bytes) -> bytes:
     plugin_digest = compute_plugin_digest(arguments.trial.settings)
     if (arguments.source_digest, arguments.plugin_digest) == (_SOURCE_DIGEST, plugin_digest):
         model = load_model(input_directory)
-        result = worker.run_trial(model, arguments.trial, None, arguments.limits)
+        directory = input_directory.with_name(SHARED_DIRECTORY_NAME)
+        trial, limits = arguments.trial, arguments.limits
+        result = worker.run_trial(model, trial, None, limits, shared_directory=directory)
     else:
         result = TrialResult(
             error=f"RunError: the daemon on {os.uname().nodename} has different source code; "

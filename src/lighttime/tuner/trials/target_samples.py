@@ -7,6 +7,7 @@ from msgspec import structs
 from lighttime.replay.samples import SampleModel
 from lighttime.replay.worker import Trial, build_trial_model
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.resolve import TableBuilder
 from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.export.variants import list_variants
 from lighttime.tuner.search.targets import TARGET_MODELS, Target, build_target_config
@@ -16,8 +17,15 @@ from lighttime.tuner.search.targets import TARGET_MODELS, Target, build_target_c
 class TargetSampleModel(SampleModel):
     target: Target = "lighttime"
 
-    def resolve_scenario(self, scenario: Scenario, variant_index: int | None) -> RunConfig:
+    def resolve_scenario(
+        self,
+        scenario: Scenario,
+        variant_index: int | None,
+        build_tables: TableBuilder | None = None,
+    ) -> RunConfig:
         """`variant_index` is an index in `list_variants`."""
+        if self.target not in TARGET_MODELS:
+            return super().resolve_scenario(scenario, variant_index, build_tables)
         has_waits = True
         if variant_index is not None:
             variant = list_variants(scenario)[variant_index]
