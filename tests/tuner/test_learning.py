@@ -44,12 +44,13 @@ def test_silent_outages_are_classified_per_class_of_link_and_repeated():
     faults = [make_fault("relay", "earth", 1300, 1400), make_fault("relay", "earth", 3310, 3400)]
     scenario = make_relay_scenario(faults=faults)
     run = measure_pilot_run(scenario)
-    assert learn_from_runs(scenario, [run])[0].error_models == []
+    assert learn_from_runs(scenario, [run])[0].link_models == []
     model, findings = learn_from_runs(make_relay_scenario(), [run])
-    ((links, error_model),) = model.error_models
+    (error_model,) = model.link_models
     assert error_model.lost == error_model.cut_short > 0
     names = list_hop_names(model.scenario.plan)
-    assert {names[link] for link in links} == {"relay->earth", "earth->relay"}
+    assert set(error_model.link) == {"relay->earth", "earth->relay"}
+    links = sorted(map(names.index, error_model.link))
     samples = [model.build_scenario(Sample(seed)).actual for seed in range(5)]
     times = sum(np.bincount(item.link, item.end - item.start, len(names)) for item in samples)
     assert np.flatnonzero(times < 5 * 800 * SECOND).tolist() == links

@@ -32,6 +32,7 @@ UNITS: Final = {
     "size": Unit(units.parse_size, units.format_size),
     "rate": Unit(units.parse_rate, units.format_rate),
     "probability": Unit(units.parse_probability, str),
+    "ratio": Unit(units.parse_ratio, str),
     "router": Unit(plugins.ROUTERS.check_name, str),
     "timer policy": Unit(plugins.TIMER_POLICIES.check_name, str),
     "loss model": Unit(plugins.LOSS_MODELS.check_name, str),
@@ -183,6 +184,13 @@ class Document:
                     name: self.convert_table(table, struct_type, (*key_path, name))
                     for name, table in value.items()
                 }
+            case msgspec.inspect.ListType(
+                item_type=msgspec.inspect.StructType(cls=struct_type)
+            ) if isinstance(value, list):
+                return [
+                    self.convert_table(table, struct_type, (*key_path, index))
+                    for index, table in enumerate(value)
+                ]
             case msgspec.inspect.LiteralType(values=choices) if value not in choices:
                 if isinstance(value, str) and value.strip().lower() in choices:
                     return value.strip().lower()

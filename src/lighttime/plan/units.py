@@ -129,6 +129,13 @@ def parse_probability(text: str) -> float:
     raise InputError(f'{text!r} is not a probability from 0 to 1, such as 0.001 or "0.1%"')
 
 
+def parse_ratio(text: str) -> float:
+    """Parse "1.2" or "70%"."""
+    if (match := _TERM.fullmatch(text.strip().removesuffix("%"))) and not match[2]:
+        return float(Decimal(match[1]) / (100 if "%" in text else 1))
+    raise InputError(f'{text!r} is not a ratio such as 0.7 or "70%"')
+
+
 def _format_exactly(value: int, scales: dict[str, int]) -> str:
     unit = next(unit for unit, scale in scales.items() if value % scale == 0)
     if value // scales[unit] > 1000:  # prefer "43.5 MB" to "43500 kB"

@@ -12,14 +12,19 @@ import xxhash
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.scenario.changes import Change, change_scenario
-from lighttime.scenario.damage import apply_fault, sample_actual_contacts
+from lighttime.scenario.conditions import LinkModel
+from lighttime.scenario.damage import (
+    apply_fault,
+    sample_actual_contacts,
+    scale_rates,
+    tabulate_link_models,
+)
 from lighttime.scenario.intervals import (
     clip_to_windows,
     overlay_contacts,
     remove_windows,
-    select_rows,
 )
-from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
+from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import RunConfig
 
@@ -38,10 +43,6 @@ class Sample(msgspec.Struct, frozen=True):
 def list_link_names(plan: Plan) -> list[str]:
     pairs = zip(list_hop_names(plan), plan.link_type.tolist(), strict=True)
     return [f"{hop} ({plan.link_types[link_type]})" for hop, link_type in pairs]
-
-
-def _has_outages(model: ErrorModel) -> bool:
-    return bool(model.lost or model.late or model.cut_short or model.interrupted)
 
 
 def _apply_corrections(
@@ -65,8 +66,7 @@ class SampleModel:
 
     scenario: Scenario
     contacts: ContactTable | None = None  # the planned rows, with measured delays, rates and losses
-    # For some classes of links: their indexes, and what replaces the scenario's error model.
-    error_models: list[tuple[list[int], ErrorModel]] = field(default_factory=list)
+    link_models: list[LinkModel] = field(default_factory=list)  # follow the scenario's rules
     measured_outages: list[Outages] = field(default_factory=list)  # per run
     # Like `contacts`, from the start of the scenario itself. Samples have its faults instead.
     pilot_contacts: ContactTable | None = None
@@ -87,6 +87,11 @@ class SampleModel:
         """Return the plan without outages, with the best rate and delay that any sample has."""
         plan, scenario = self.corrected_plan, self.scenario
         table, tables = plan.contacts, [*self.measured_rates]
+        if scenario.error_model.has_rate_factors:
+            values = tabulate_link_models(plan, scenario.error_model)
+            factors = (values["rate_factor"] * (1 + values["rate_spread"]))[table.link]
+            tables += filter(None, [self.contacts])  # some samples have measured rates instead
+            table = scale_rates(table, factors)
         if scenario.actual:
             tables.append(self._sample_contacts(self.corrected_sample) or scenario.actual)
         if faults := [fault for fault in scenario.faults if not fault.outage]:
@@ -106,7 +111,7 @@ class SampleModel:
         )
 
     def has_random_outages(self) -> bool:
-        return _has_outages(self.scenario.error_model) or bool(self.error_models)
+        return self.scenario.error_model.has_outages or bool(self.link_models)
 
     def is_random(self) -> bool:
         """Return whether samples with different seeds can differ."""
@@ -156,10 +161,6 @@ class SampleModel:
             self,
             scenario=scenario,
             contacts=contacts,
-            error_models=[
-                (np.flatnonzero(np.isin(known_links, members)).tolist(), error_model)
-                for members, error_model in self.error_models
-            ],
             measured_outages=[
                 (offsets[[*links, -1]], start, end) for offsets, start, end in self.measured_outages
             ],
@@ -191,7 +192,7 @@ class SampleModel:
 
     def _sample_contacts(self, sample: Sample) -> ContactTable | None:
         """Return the sample's actual contacts. Only this method applies measured values."""
-        is_measured = self.contacts or self.error_models or self.measured_outages
+        is_measured = self.contacts or self.link_models or self.measured_outages
         is_drawn_by_run = not (is_measured or self.scenario.actual)
         if is_drawn_by_run or (sample.is_recorded and not sample.is_corrected):
             return self.scenario.actual
@@ -210,11 +211,6 @@ class SampleModel:
             return remove_windows(plan.contacts, *self.measured_outages[sample.run_index])
         if scenario.actual and (sample.is_recorded or not self.has_random_outages()):
             return scenario.actual
-        table = sample_actual_contacts(plan, scenario.error_model, sample.seed)
-        for links, error_model in () if sample.is_recorded else self.error_models:
-            damaged = sample_actual_contacts(plan, error_model, sample.seed)
-            table = overlay_contacts(
-                select_rows(table, np.flatnonzero(~np.isin(table.link, links))),
-                select_rows(damaged, np.flatnonzero(np.isin(damaged.link, links))),
-            )
-        return table
+        rules = scenario.error_model.links + ([] if sample.is_recorded else self.link_models)
+        error_model = msgspec.structs.replace(scenario.error_model, links=rules)
+        return sample_actual_contacts(plan, error_model, sample.seed)

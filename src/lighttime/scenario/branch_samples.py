@@ -12,7 +12,7 @@ from lighttime.plan.model import ContactTable, IntArray
 from lighttime.scenario.branches import get_base_scenario
 from lighttime.scenario.change_types import Branch
 from lighttime.scenario.contact_list import compute_link_keys
-from lighttime.scenario.damage import draw_damage, remove_damage, sample_crashes
+from lighttime.scenario.damage import draw_damage, draw_rates, remove_damage, sample_crashes
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import (
     find_passes,
@@ -22,6 +22,7 @@ from lighttime.scenario.intervals import (
     subtract_contacts,
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
+from lighttime.scenario.outages import Past, draw_outages
 from lighttime.scenario.partial_files import describe_links, find_logged_period
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import Crash
@@ -51,6 +52,24 @@ def _draw_branch_damage(scenario: Scenario, seed: int, times: IntArray) -> Conta
         if not len(passes.start):
             break
     return damage
+
+
+def _draw_contacts(
+    scenario: Scenario, seed: int, times: IntArray, past: Past | None
+) -> ContactTable:
+    """Return the planned contacts with the damage, the outages and the rates of `seed`."""
+    base, model = get_base_scenario(scenario).plan.get_scheduled_plan(), scenario.error_model
+    scheduled, damage = (
+        scenario.plan.get_scheduled_plan(),
+        _draw_branch_damage(scenario, seed, times),
+    )
+    if model.outages:
+        damage = overlay_contacts(damage, draw_outages(scheduled, model, seed, past))
+    table = remove_damage(scenario.plan, damage)
+    if not model.has_rate_factors:
+        return table
+    passes = overlay_contacts(find_passes(scheduled.contacts), find_passes(base.contacts))
+    return draw_rates(base, table, passes, model, seed)
 
 
 def _has_log_ended(base: Scenario, time: int) -> bool:
@@ -85,14 +104,14 @@ def sample_branch_contacts(scenario: Scenario, branch: Branch, seed: int) -> Con
     has_log_ended = _has_log_ended(base, branch.time)
     if not (scenario.error_model.has_outages or has_log_ended):
         return scenario.actual or plan.contacts
-    past = scenario.actual or remove_damage(
-        plan, _draw_branch_damage(scenario, branch.past_seed, np.zeros_like(times))
-    )
+    past = scenario.actual or _draw_contacts(scenario, branch.past_seed, np.zeros_like(times), None)
     if seed == branch.past_seed and not has_log_ended:
         return past
     outages = _find_open_outages(base, past, branch.time, times)
     times[outages.link] = outages.end
-    future = remove_damage(plan, _draw_branch_damage(scenario, seed, times))
+    past_seed = None if scenario.actual else branch.past_seed
+    outage_past = Past(branch.time, past_seed, base.plan.get_scheduled_plan().contacts)
+    future = _draw_contacts(scenario, seed, times, outage_past if branch.time else None)
     return splice_contacts(past, future, times) if branch.time else future
 
 

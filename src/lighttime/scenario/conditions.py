@@ -1,17 +1,21 @@
 """What happens to a plan's links and nodes: faults, the error model and the actual contacts."""
 
-from typing import Annotated, NamedTuple
+from typing import Annotated, Final, NamedTuple
 
 import msgspec
 from msgspec import Meta
 
-from lighttime.plan.constants import NEVER
+from lighttime.plan.constants import DAY, NEVER
 from lighttime.plan.model import UNSTATED, ContactTable, Schedule
 from lighttime.plan.settings import PositiveDuration
 from lighttime.scenario.run_config import Crash, PlanRevision
 
 Probability = Annotated[float, Meta(ge=0, le=1, extra={"unit": "probability"})]
 MAX_SEED = (1 << 63) - 1
+MAX_RATE_FACTOR: Final = 100
+DAMAGE_KINDS: Final = ("lost", "late", "cut_short", "interrupted")
+RateFactor = Annotated[float, Meta(gt=0, le=MAX_RATE_FACTOR, extra={"unit": "ratio"})]
+OutageDuration = Annotated[int, Meta(gt=0, le=3653 * DAY, extra={"unit": "duration"})]
 
 
 class LinkFault(msgspec.Struct, frozen=True):
@@ -36,6 +40,32 @@ class CrashModel(msgspec.Struct, frozen=True):
     duration: PositiveDuration
 
 
+class LinkModel(msgspec.Struct, frozen=True):
+    """Replaces values of `ErrorModel`, and of earlier rules, for the matching links."""
+
+    link: list[str] | str | None = None
+    link_type: list[str] | str | None = None
+    lost: Probability | None = None
+    late: Probability | None = None
+    cut_short: Probability | None = None
+    interrupted: Probability | None = None
+    min_fraction: Probability | None = None
+    max_fraction: Probability | None = None
+    rate_factor: RateFactor | None = None  # the mean of the actual rate over the planned one
+    rate_spread: Probability | None = None  # a pass departs from that by up to this fraction
+
+
+class OutageModel(msgspec.Struct, frozen=True, kw_only=True):
+    """Silent outages, a Poisson process at each matching site or else each pair of nodes."""
+
+    site: str | None = None
+    link: list[str] | str | None = None
+    link_type: list[str] | str | None = None
+    mean_interval: PositiveDuration
+    duration: OutageDuration
+    max_duration: OutageDuration | None = None  # if set, durations are uniform up to it
+
+
 class ErrorModel(msgspec.Struct, frozen=True):
     """Probabilities that a pass is silently damaged, each in one of four exclusive ways.
 
@@ -50,10 +80,19 @@ class ErrorModel(msgspec.Struct, frozen=True):
     min_fraction: Probability = 0.1
     max_fraction: Probability = 0.5
     crashes: dict[str, CrashModel] = {}  # keyed by node name, which may contain `*`
+    links: list[LinkModel] = []
+    outages: list[OutageModel] = []
 
     @property
     def has_outages(self) -> bool:
-        return bool(self.lost or self.late or self.cut_short or self.interrupted)
+        """Whether samples depart from the planned contacts, by outages or by their rates."""
+        models: list[ErrorModel | LinkModel] = [self, *self.links]
+        has_damage = any(getattr(model, kind) for model in models for kind in DAMAGE_KINDS)
+        return has_damage or bool(self.outages) or self.has_rate_factors
+
+    @property
+    def has_rate_factors(self) -> bool:
+        return any(rule.rate_factor not in (None, 1) or rule.rate_spread for rule in self.links)
 
 
 class UncutContacts(msgspec.Struct, frozen=True, eq=False):

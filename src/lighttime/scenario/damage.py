@@ -1,6 +1,8 @@
 """Seeded random damage and scripted faults, applied to contact tables."""
 
+from dataclasses import replace
 from functools import reduce
+from typing import Final
 
 import numpy as np
 import xxhash
@@ -9,10 +11,22 @@ from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
 from lighttime.plan.overrides import matches_pattern
 from lighttime.scenario.acquisition import remove_acquisitions
-from lighttime.scenario.intervals import find_passes, select_rows, subtract_contacts
+from lighttime.scenario.conditions import DAMAGE_KINDS
+from lighttime.scenario.intervals import (
+    clip_to_windows,
+    find_passes,
+    overlay_contacts,
+    select_rows,
+    subtract_contacts,
+)
+from lighttime.scenario.link_patterns import LinkMatcher
 from lighttime.scenario.model import ErrorModel, LinkFault
+from lighttime.scenario.outages import draw_outages
 from lighttime.scenario.run_config import Crash
+from lighttime.scenario.schema import MAX_RATE
 from lighttime.scenario.tracks import find_tracks
+
+_FRACTION_FIELDS: Final = ("min_fraction", "max_fraction")
 
 
 def _hash_to_uniform(seed: int, *keys: IntArray) -> FloatArray:
@@ -26,6 +40,41 @@ def _hash_to_uniform(seed: int, *keys: IntArray) -> FloatArray:
     return (state >> np.uint64(11)).astype(np.float64) / (1 << 53)
 
 
+def tabulate_link_models(plan: Plan, model: ErrorModel) -> dict[str, FloatArray]:
+    """Return each value of `LinkModel` by link."""
+    defaults = {name: getattr(model, name) for name in (*DAMAGE_KINDS, *_FRACTION_FIELDS)}
+    defaults |= {"rate_factor": 1, "rate_spread": 0}
+    values = {name: np.full(len(plan.link_source), item, float) for name, item in defaults.items()}
+    if model.links:
+        matcher = LinkMatcher(plan)
+        for rule in model.links:
+            links = np.flatnonzero(matcher.match_links(rule.link, rule.link_type))
+            for name, column in values.items():
+                if (value := getattr(rule, name)) is not None:
+                    column[links] = value
+    return values
+
+
+def scale_rates(table: ContactTable, factors: FloatArray) -> ContactTable:
+    return replace(table, rate=np.rint(table.rate * factors).clip(1, MAX_RATE).astype(np.int64))
+
+
+def draw_rates(
+    plan: Plan, table: ContactTable, passes: ContactTable, model: ErrorModel, seed: int
+) -> ContactTable:
+    """Return `table`, which lies within `passes`, with the rates that `model` draws for them."""
+    if not model.has_rate_factors:
+        return table
+    values, links = tabulate_link_models(plan, model), passes.link
+    hops = plan.link_source[links] * len(plan.nodes) + plan.link_destination[links]
+    deviations = values["rate_spread"][links] * (
+        2 * _hash_to_uniform(seed, ~hops, passes.start) - 1
+    )
+    deviations[passes.end - passes.start >= plan.permanent_duration] = 0
+    table, rows = clip_to_windows(table, passes.offsets, passes.start, passes.end)
+    return scale_rates(table, (values["rate_factor"][links] * (1 + deviations))[rows])
+
+
 def draw_damage(plan: Plan, passes: ContactTable, model: ErrorModel, seed: int) -> ContactTable:
     """Return the parts of `passes` that `model` removes for `seed`. A track shares its draws."""
     source, destination = plan.link_source[passes.link], plan.link_destination[passes.link]
@@ -34,12 +83,14 @@ def draw_damage(plan: Plan, passes: ContactTable, model: ErrorModel, seed: int) 
     kind_draw, length_draw, position_draw = (
         _hash_to_uniform(seed, 3 * node_pair + stream, track_start) for stream in range(3)
     )
-    thresholds = np.cumsum([model.lost, model.late, model.cut_short, model.interrupted])
-    kind = thresholds.searchsorted(kind_draw, "right")
+    values = tabulate_link_models(plan, model)
+    thresholds = np.cumsum([values[name] for name in DAMAGE_KINDS], axis=0)
+    kind = sum(row[passes.link] <= kind_draw for row in thresholds)
     is_lost, is_late, is_cut_short, is_intact = kind == 0, kind == 1, kind == 2, kind == 4
 
     duration = passes.end - passes.start
-    fraction = model.min_fraction + (model.max_fraction - model.min_fraction) * length_draw
+    min_fraction, max_fraction = (values[name][passes.link] for name in _FRACTION_FIELDS)
+    fraction = min_fraction + (max_fraction - min_fraction) * length_draw
     length = np.where(is_lost, duration, _floor_to_milliseconds(duration * fraction))
     slack = duration - length
     start = passes.start + np.select(
@@ -62,7 +113,11 @@ def sample_actual_contacts(plan: Plan, model: ErrorModel, seed: int) -> ContactT
     if not model.has_outages:
         return plan.contacts
     scheduled = plan.get_scheduled_plan()
-    return remove_damage(plan, draw_damage(scheduled, find_passes(scheduled.contacts), model, seed))
+    passes = find_passes(scheduled.contacts)
+    damage = draw_damage(scheduled, passes, model, seed)
+    if model.outages:
+        damage = overlay_contacts(damage, draw_outages(scheduled, model, seed))
+    return draw_rates(scheduled, remove_damage(plan, damage), passes, model, seed)
 
 
 def remove_reacquisitions(table: ContactTable, plan: Plan, faults: list[LinkFault]) -> ContactTable:

@@ -1,6 +1,5 @@
 """Conversion of `[[faults]]` tables to link faults and crashes."""
 
-import re
 from typing import Final
 
 import msgspec
@@ -9,9 +8,9 @@ import numpy as np
 from lighttime.plan.constants import NEVER
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, Plan
-from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.units import format_duration
 from lighttime.scenario.intervals import find_passes, select_rows
+from lighttime.scenario.link_patterns import LinkMatcher
 from lighttime.scenario.link_types import compute_ltp_rate
 from lighttime.scenario.model import LinkFault
 from lighttime.scenario.nodes import NodeResolver
@@ -49,23 +48,11 @@ def _check_keys(table: FaultTable) -> None:
         raise InputError(*(f"a fault of kind {table.kind!r} {problem}" for problem in problems))
 
 
-def _find_nodes(pattern: str, plan: Plan) -> set[int]:
-    if WILDCARD not in pattern:
-        return {NodeResolver(plan.nodes).find_node(pattern)}
-    return {index for index, node in enumerate(plan.nodes) if matches_pattern(pattern, node.name)}
-
-
 def find_links(pattern: str, link_type: str | None, plan: Plan) -> list[int]:
     """Return the links that match "A->B" or "A<->B", where either name may contain "*"."""
-    if not (match := re.fullmatch(r"(.+?)(<?->)(.+)", pattern)):
-        raise InputError(f"link {pattern!r} is not of the form 'A->B' or 'A<->B'")
-    first, second = (_find_nodes(name.strip(), plan) for name in (match[1], match[3]))
-    pairs = zip(plan.link_source.tolist(), plan.link_destination.tolist(), strict=True)
     links = [
         link
-        for link, (source, destination) in enumerate(pairs)
-        if (source in first and destination in second)
-        or (match[2] == "<->" and source in second and destination in first)
+        for link in np.flatnonzero(LinkMatcher(plan).match_hops(pattern)).tolist()
         if link_type in (None, plan.link_types[plan.link_type[link]])
     ]
     if not links:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Final, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -45,6 +45,7 @@ from lighttime.scenario.contact_list import (
     build_contact_list,
 )
 from lighttime.scenario.contact_times import ContactAligner, replace_date, replace_dates
+from lighttime.scenario.error_model_checks import check_error_model, read_error_model
 from lighttime.scenario.faults import build_faults
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.json_file import parse_json_array
@@ -81,7 +82,6 @@ from lighttime.scenario.traffic import build_flows, build_policies
 from lighttime.scenario.usable_time import reduce_to_usable_time
 
 ResultT = TypeVar("ResultT")
-_MAX_CRASH_COUNT: Final = 100_000  # expected, per key of `error_model.crashes`
 
 
 def derive_nodes(contacts: ContactList, problems: list[str]) -> list[Node]:
@@ -289,25 +289,19 @@ class _ScenarioLoader:
             return 0
         return start or 0
 
-    def _read_error_model(self) -> ErrorModel:
-        key_path = ("error_model",)
-        table = self.table.error_model or {}
-        model = self.document.convert_struct(table, ErrorModel, key_path) or ErrorModel()
-        if model.lost + model.late + model.cut_short + model.interrupted > 1 + 1e-9:
-            self.document.report_problem(key_path, "the four probabilities add up to more than 1")
-        if model.min_fraction > model.max_fraction:
-            self.document.report_problem(key_path, "min_fraction exceeds max_fraction")
-        return model
-
-    def _check_crash_models(self, model: ErrorModel, plan: Plan) -> None:
-        for pattern, crash_model in model.crashes.items():
-            key_path = ("error_model", "crashes", pattern)
-            node_count = sum(matches_pattern(pattern, node.name) for node in plan.nodes)
-            if not node_count:
-                self.document.report_problem(key_path, f"{pattern!r} matches no node")
-            if node_count * plan.end > _MAX_CRASH_COUNT * crash_model.mean_interval:
-                message = f"mean_interval gives more than {_MAX_CRASH_COUNT:,} crashes"
-                self.document.report_problem((*key_path, "mean_interval"), message)
+    def _read_error_model(self) -> tuple[ErrorModel, Document]:
+        """Return the model of `files.error_model` or else of the table, and its document."""
+        document = self._read_file(self.table.files.error_model, read_toml)
+        if document is None:
+            return read_error_model(self.document, self.table.error_model), self.document
+        if self.table.error_model is not None:
+            self.warnings.append(
+                f"{self.document.locate(('error_model',))}: the table is ignored, because "
+                f"{self.table.files.error_model!r} replaces it"
+            )
+        document.problems = self.problems
+        table = document.convert_struct(document.data, schema.ErrorModelFile)
+        return read_error_model(document, table and table.error_model), document
 
     def _add_link_types(self, plan: Plan) -> Plan:
         """Return `plan` with what its contacts already have, and check the names of link types."""
@@ -432,7 +426,7 @@ class _ScenarioLoader:
         policy_entries = self._read_entries("policies", schema.PolicyTable, files.policy)
         fault_entries = self._read_entries("faults", schema.FaultTable)
         update_entries = self._read_entries("plan_updates", schema.PlanUpdateTable)
-        error_model = self._read_error_model()
+        error_model, model_document = self._read_error_model()
         if planned is None or not nodes:
             raise InputError(*group_messages(self.problems))
 
@@ -456,7 +450,7 @@ class _ScenarioLoader:
         self.warnings += describe_partial_updates(plan, updates, revisions)
         plan = replace(plan, policies=build_policies(policy_entries, plan, self.warnings))
         faults, crashes = build_faults(fault_entries, plan, revisions)
-        self._check_crash_models(error_model, plan)
+        self.warnings += check_error_model(model_document, error_model, plan)
         settings = self._read_settings(plan)
         actual_table = self._build_actual(actual, plan, revisions, start) if actual else None
         # msgspec cannot encode the surrogates that stand for a path's undecodable bytes.

@@ -33,6 +33,7 @@ class FilesTable(msgspec.Struct):
     traffic: str | None = None
     policy: str | None = None
     settings: str | None = None
+    error_model: str | None = None
     submissions: str | None = None
     backlog: str | None = None
     candidate_passes: str | None = None
@@ -133,6 +134,10 @@ class BranchTable(ChangeTable):
     at: PlanTime
     past_seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] | None = None
     request_time_reference: list[NodeReference] = []
+
+
+class ErrorModelFile(msgspec.Struct):
+    error_model: Any
 
 
 class ScenarioTable(msgspec.Struct, kw_only=True):

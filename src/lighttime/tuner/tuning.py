@@ -64,6 +64,7 @@ def _build_model(
     runs = [load_measured_run(Path(directory)) for directory in options.run_directories]
     model, findings = learn_from_runs(scenario, runs)
     differs_from_plan = scenario.faults or (scenario.actual and not model.has_random_outages())
+    differs_from_plan = differs_from_plan or scenario.error_model.has_rate_factors
     if differs_from_plan and not runs and not options.is_plan_only:
         observer.show_progress("Measuring a pilot run", 0, 1)
         run = measure_pilot_run(scenario)

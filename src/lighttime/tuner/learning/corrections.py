@@ -1,12 +1,11 @@
 """Corrects the sample model from measured runs, and lists where they contradict the plan."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from typing import Final
 
-import msgspec
 import numpy as np
 import polars as pl
 
@@ -15,19 +14,23 @@ from lighttime.ledger.schema import FEEDBACK
 from lighttime.plan.constants import MAX_SHORT_DELAY
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.name_classes import classify_names
+from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.units import describe_duration
 from lighttime.replay.samples import Outages, SampleModel, list_link_names
+from lighttime.scenario.conditions import DAMAGE_KINDS, LinkModel
+from lighttime.scenario.damage import tabulate_link_models
 from lighttime.scenario.intervals import clip_to_windows
-from lighttime.scenario.model import ErrorModel, Scenario
+from lighttime.scenario.model import Scenario
+from lighttime.tuner.learning.estimators import Damage, estimate_failures
 from lighttime.tuner.learning.link_estimates import LinkEstimates
 from lighttime.tuner.learning.plan_comparison import estimate_plan_links
+from lighttime.tuner.learning.planned_passes import PlannedPasses, count_damage_shares
 from lighttime.tuner.learning.runs import MeasuredRun
 
 TOLERANCE: Final = 0.01  # of a delay or a rate
 COUNT_TOLERANCE: Final = 0.2  # of an expected count
 MIN_DEVIANCE: Final = 16  # four standard deviations, because each link is a separate test
 MIN_LOSS_EVENT_COUNT: Final = 10  # fewer give no rate; the edges of outages can cause them
-_DAMAGE_KINDS: Final = ("lost", "late", "cut_short", "interrupted")
 
 
 @dataclass
@@ -130,15 +133,14 @@ def _group_links(plan: Plan) -> dict[str, list[int]]:
     return classes
 
 
-def _list_damage(plan: Plan, outages: pl.DataFrame) -> Iterator[tuple[str, float]]:
-    """Yield the `ErrorModel` field and the lost fraction of each damaged pass."""
+def _list_damage(plan: Plan, outages: pl.DataFrame) -> Iterator[Damage]:
     damaged = outages.group_by("link", "pass_start", "pass_end").agg(
         pl.col("start").min(), pl.col("end").max(), length=(pl.col("end") - pl.col("start")).sum()
     )
     for _, pass_start, pass_end, start, end, length in damaged.iter_rows():
         kind = "late" if start == pass_start else "cut_short" if end == pass_end else "interrupted"
         if (duration := pass_end - pass_start) < plan.permanent_duration:
-            yield kind if length < duration else "lost", length / duration
+            yield Damage(kind if length < duration else "lost", length / duration)
 
 
 def _remove_scripted_outages(scenario: Scenario, outages: pl.DataFrame) -> pl.DataFrame:
@@ -154,36 +156,38 @@ def _remove_scripted_outages(scenario: Scenario, outages: pl.DataFrame) -> pl.Da
     return outages
 
 
-def _estimate_error_models(
+def _estimate_link_models(
     scenario: Scenario, estimates: list[LinkEstimates], findings: Findings
-) -> list[tuple[list[int], ErrorModel]]:
-    """Return a model for each class with significantly more damaged passes than declared."""
-    models = []
+) -> list[LinkModel]:
+    """Return a rule for each class with significantly more damaged passes than declared."""
+    plan, models = scenario.plan, []
     rows: list[tuple[str, ...]] = []
-    declared = sum(getattr(scenario.error_model, kind) for kind in _DAMAGE_KINDS)
+    values, hop_names = tabulate_link_models(plan, scenario.error_model), list_hop_names(plan)
+    intact_shares = 1 - np.sum([values[kind] for kind in DAMAGE_KINDS], axis=0)
     outages = [_remove_scripted_outages(scenario, item.outages) for item in estimates]
-    for name, links in _group_links(scenario.plan).items():
-        is_member = pl.col("link").is_in(links)
-        if not (pass_count := sum(item.passes.filter(is_member).height for item in estimates)):
+    used_links = np.concatenate([item.passes["link"].to_numpy() for item in estimates])
+    planned = PlannedPasses(plan)
+    background = planned.simulate_background(scenario.error_model)
+    for name, links in _group_links(plan).items():
+        pass_links = used_links[np.isin(used_links, links)]
+        if not (pass_count := len(pass_links)):
             continue
-        damage = [
-            entry
-            for frame in outages
-            for entry in _list_damage(scenario.plan, frame.filter(is_member))
-        ]
-        counts = Counter(kind for kind, _ in damage)
-        measured = {kind: counts[kind] / pass_count for kind in _DAMAGE_KINDS}
-        shares = (f"{share:.1%}" for share in (declared, *measured.values()))
-        rows.append((name, f"{pass_count:,}", *shares))
+        is_member = pl.col("link").is_in(links)
+        damage = [item for frame in outages for item in _list_damage(plan, frame.filter(is_member))]
+        indexes = np.flatnonzero(np.isin(planned.passes.link, pass_links) & ~planned.is_permanent)
+        shares = count_damage_shares(background, indexes)
+        declared = 1 - intact_shares[pass_links].mean() * (1 - shares.sum(axis=1).mean())
+        measured = (sum(item.kind == kind for item in damage) / pass_count for kind in DAMAGE_KINDS)
+        rows.append((name, f"{pass_count:,}", *(f"{share:.1%}" for share in (declared, *measured))))
         expected = pass_count * declared
         if len(damage) > expected and _differs_significantly(len(damage), expected):
             findings.contradictions.append(
                 f"{len(damage)} of {pass_count} used passes of {name} were damaged; "
                 f"the declared error model predicts {expected:.1f}"
             )
-            if fractions := [fraction for kind, fraction in damage if kind != "lost"]:
-                measured |= {"min_fraction": min(fractions), "max_fraction": max(fractions)}
-            models.append((links, msgspec.convert(measured, ErrorModel)))
+            hops = [hop_names[link] for link in links]
+            link_type = plan.link_types[plan.link_type[links[0]]]
+            models.append(estimate_failures(damage, pass_count, shares).build_rule(hops, link_type))
     headers = "Links", "Used passes", "Declared damage", "Lost", "Late", "Cut short", "Interrupted"
     findings.tables.append(
         TextTable("Reliability of passes, without scripted faults", headers, rows)
@@ -218,7 +222,7 @@ def learn_from_runs(scenario: Scenario, runs: list[MeasuredRun]) -> tuple[Sample
     estimates = [estimate_plan_links(plan, scenario.start, run) for run in runs]
     contacts = _correct_contacts(plan, pl.concat(map(_summarize_links, estimates)), findings)
     rates = [_find_pass_rates(plan, contacts, item.periods, findings) for item in estimates]
-    error_models = _estimate_error_models(scenario, estimates, findings)
+    link_models = _estimate_link_models(scenario, estimates, findings)
     findings.tables += map(_compare_round_trips, runs)
     outages = [_convert_windows(plan, estimate.outages) for estimate in estimates]
-    return SampleModel(scenario, contacts, error_models, outages, measured_rates=rates), findings
+    return SampleModel(scenario, contacts, link_models, outages, measured_rates=rates), findings
