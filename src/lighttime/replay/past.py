@@ -1,4 +1,4 @@
-"""The files of a replayed past: for each interval, its ledger rows, its cost and the final nodes."""
+"""The files of a replayed past: each interval's ledger rows, cost and final nodes."""
 
 from collections.abc import Iterator
 from pathlib import Path
