@@ -14,7 +14,7 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.schema import CancellationTable, FaultTable
 from lighttime.scenario.timeline import Timeline
-from tests.scenario.test_branches import KINDS, load_random_option, make_base
+from tests.support.random_changes import KINDS, load_random_option, make_base
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 

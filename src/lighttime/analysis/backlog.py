@@ -38,7 +38,7 @@ class Backlog(NamedTuple):
 
 def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
     """Return the accepted submissions that precede `time`, and were not delivered before it."""
-    flows = FlowTable(run.plan)
+    flows = FlowTable(run.run_config)
     ranges = classify_submissions(run, list(run.flow_summaries))
     is_delivered = (ranges.outcome == Outcome.DELIVERED.value) & (ranges.time < time)
     is_refused = ranges.outcome == Outcome.REFUSED.value

@@ -42,8 +42,9 @@ def _find_knowledge_difference(old: Timeline, new: Timeline) -> int:
 
     def digest_stages(timeline: Timeline) -> list[tuple[int, object]]:
         return [
-            (item.time, (_digest_table(item.radio), compute_digest((item.settings, item.flows))))
+            (item.time, (_digest_table(item.radio), compute_digest(values)))
             for item in timeline.stages
+            for values in [(item.settings, item.flows, item.priority_changes)]
         ]
 
     def digest_revisions(run_config: RunConfig) -> list[tuple[int, object]]:

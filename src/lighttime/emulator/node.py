@@ -283,9 +283,11 @@ class EmulatedNode(ChannelOutput):
             time, plan, settings, self.index, incarnation, self._ledger, self.payloads
         )
         tables = revision.routing_tables
-        return Agent(
+        agent = Agent(
             context, journal, self._delivered, self._create_channels, tables, self._commit_now
         )
+        agent.load_priority_changes(timeline.get_stage(time).priority_changes)
+        return agent
 
     def _schedule_timeline(self) -> None:
         """Schedule the next crash, and all later stages and revisions.
@@ -345,6 +347,7 @@ class EmulatedNode(ChannelOutput):
             self.agent.load_settings(revisions[-1].routing_tables, old.settings)
         self.agent.apply_plan_update(revisions[-1].routing_tables)
         self._traffic.apply_plan_update()
+        self.agent.load_priority_changes(new.priority_changes)
         if new.flows is not old.flows or new.settings != old.settings:
             self._traffic.reload_flows()
 

@@ -11,6 +11,7 @@ from lighttime.ledger.schema import (
 )
 from lighttime.plan.fragments import FRAGMENT_LIMITS_TABLE
 from lighttime.plan.model import IntArray
+from lighttime.plan.priority_changes import PriorityChange, PriorityTable
 from lighttime.plan.settings import Settings
 from lighttime.protocol.admission import Admission
 from lighttime.protocol.context import Context
@@ -162,6 +163,12 @@ class Agent:
             services.evictor.forwarder = forwarder
         for neighbor in self.neighbors.values():
             neighbor.load_settings()
+
+    def load_priority_changes(self, changes: list[PriorityChange]) -> None:
+        """Route the submissions of `changes` at their new priorities, once they wait."""
+        if changes:
+            self.custodian.priority_changes = PriorityTable(changes)
+            self.forwarder.submit_reprioritized()
 
     def list_slices(self) -> list[BacklogSlice]:
         """Return the slices of recovered bundles that are not yet expanded."""

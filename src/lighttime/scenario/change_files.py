@@ -211,11 +211,12 @@ class ChangeReader:
             with self._report_errors(item_path):
                 check_product_rule(rule, plan, self._time)
                 rules.append(rule)
-                if count := count_matches(rule, plan.flows, self._time)[0]:
+                if rule.drop and (count := count_matches(rule, plan.flows, self._time)[0]):
                     self.warnings.append(
                         f"{self._document.locate(item_path)}: the rule skips "
                         f"{format_count(count, 'product')} of {rule.name or rule.flow!r} created "
-                        f"before {describe_plan_time(plan, self._time)}"
+                        f"before {describe_plan_time(plan, self._time)}; an accepted product "
+                        "cannot be dropped, but can get a lower priority"
                     )
         return rules
 

@@ -6,6 +6,7 @@ import msgspec
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Flow, IntArray, Schedule
+from lighttime.plan.priority_changes import PriorityChange
 from lighttime.plan.settings import Settings
 from lighttime.scenario.conditions import ContactInputs
 from lighttime.scenario.conditions import NewContact as NewContact
@@ -114,3 +115,4 @@ class ResolvedBranch(msgspec.Struct, frozen=True, eq=False):
     radio: ContactTable  # replaces `RunConfig.radio` before that time
     settings: Settings  # replace `RunConfig.settings` from that time on
     loss_links: IntArray  # by link: its index for the loss model, which added links do not shift
+    priority_changes: list[PriorityChange] = []  # of the submissions before that time

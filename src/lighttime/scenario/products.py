@@ -1,6 +1,7 @@
 """The products, or submissions, that a change drops or gives another priority."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.overrides import matches_pattern
+from lighttime.plan.priority_changes import PriorityChange
 from lighttime.plan.submissions import attach_submissions
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.schema import ProductTable
@@ -69,7 +71,7 @@ def count_matches(rule: ProductTable, flows: Sequence[Flow], time: int) -> tuple
 
 
 def check_product_rule(rule: ProductTable, plan: Plan, time: int) -> None:
-    """Raise `InputError` unless `rule` changes a submission of `plan` from `time` on."""
+    """Raise `InputError` unless `rule` can change a submission of `plan` from `time` on."""
     if rule.name is None and rule.flow is None:
         raise InputError("a product needs the key 'name' or 'flow'")
     if (rule.priority is None) != rule.drop:
@@ -83,11 +85,36 @@ def check_product_rule(rule: ProductTable, plan: Plan, time: int) -> None:
         names = dict.fromkeys(name for flow in flows for name in list_product_names(flow) if name)
         hint = "" if names else "; only a submissions list has names, so select by `flow`"
         raise InputError(describe_unknown_name("product", rule.name, names) + hint)
-    if not future_count:
+    if not future_count and (rule.drop or not past_count):
+        hint = "; an accepted one cannot be dropped, but can get a lower priority"
         raise InputError(
             f"this changes the past: {rule.name or rule.flow!r} has no product that is created "
-            f"from {describe_plan_time(plan, time)} on"
+            f"from {describe_plan_time(plan, time)} on{hint * bool(past_count)}"
         )
+
+
+def list_priority_changes(
+    flows: Sequence[Flow], rules: Sequence[ProductTable], time: int
+) -> list[PriorityChange]:
+    """Return what `rules` make of the submissions before `time`, which stay in their flows."""
+    changes = []
+    for stream, flow in enumerate(flows):
+        count, priorities = _count_past_rows(flow, time), None
+        for rule in rules:
+            if not (count and rule.priority and _matches_flow(rule, flow)):
+                continue
+            if priorities is None:  # a periodic flow changes as a whole
+                priorities = np.full(count if flow.submissions else 1, flow.priority)
+            is_match = _match_rows(rule, flow)[:count] if flow.submissions else rule.name is None
+            priorities[is_match] = PRIORITY_NAMES.index(rule.priority)
+        if priorities is not None:
+            starts = np.flatnonzero(np.diff(priorities, prepend=-1)).tolist()
+            changes += [
+                PriorityChange(stream, first, end, priorities.item(first))
+                for first, end in pairwise([*starts, count])
+                if priorities[first] != flow.priority
+            ]
+    return changes
 
 
 def _select_listed_rows(flow: Flow, rows: IntArray) -> Flow:

@@ -13,6 +13,7 @@ from lighttime.plan.fragments import FRAGMENT_LIMITS_TABLE
 from lighttime.plan.input_buffers import assign_input_buffers
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.overrides import get_flow_settings, get_node_settings
+from lighttime.plan.priority_changes import PriorityChange, PriorityTable
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings, validate_settings
 from lighttime.plan.submissions import scale_traffic
@@ -46,7 +47,7 @@ from lighttime.scenario.intervals import (
     subtract_contacts,
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
-from lighttime.scenario.products import change_products
+from lighttime.scenario.products import change_products, list_priority_changes
 from lighttime.scenario.revisions import find_believed_contacts, merge_revisions
 from lighttime.scenario.run_config import Crash, PayloadMode, PlanRevision, RunConfig
 from lighttime.scenario.traffic_limit import check_traffic_limit
@@ -174,7 +175,19 @@ def _resolve_branch(
     differences = subtract_contacts(radio, base_radio), subtract_contacts(base_radio, radio)
     is_past_edited = any((table.start < source.time).any() for table in differences)
     known_radio = radio if is_past_edited else base_radio
-    return ResolvedBranch(source, known_radio, later_settings, number_loss_links(base))
+    changes = list_priority_changes(source.flows, source.change.products, source.time)
+    return ResolvedBranch(source, known_radio, later_settings, number_loss_links(base), changes)
+
+
+def _remove_reservations(revision: PlanRevision, changes: list[PriorityChange]) -> PlanRevision:
+    """Return `revision` without the paths that were planned for the former priorities."""
+    table = revision.routing_tables.get("reservations")
+    if table is None or not changes:
+        return revision
+    priorities = PriorityTable(changes)
+    is_kept = [priorities.find_priority(*key, -1)[0] < 0 for key in table[1:3].T.tolist()]
+    tables = revision.routing_tables | {"reservations": table.compress(is_kept, axis=1)}
+    return structs.replace(revision, routing_tables=tables)
 
 
 def build_run_config(
@@ -231,10 +244,11 @@ def build_run_config(
     if source and source.time:
         plan = replace(plan, flows=change_products(plan.flows, source.change.products, source.time))
     for revision in scenario.revisions[1:]:
-        known = first_plan, settings
         if branch and revision.time >= branch.source.time:
-            known = plan, branch.settings
-        revisions.append(_plan_revision(scenario, *known, revision, build_tables))
+            planned = _plan_revision(scenario, plan, branch.settings, revision, build_tables)
+            revisions.append(_remove_reservations(planned, branch.priority_changes))
+        else:
+            revisions.append(_plan_revision(scenario, first_plan, settings, revision, build_tables))
     raise_problems(check_backlog_storage(scenario, plan, settings))
     raise_problems(check_backlog_deadlock(scenario, plan, settings))
     return RunConfig(

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Flow, Plan
+from lighttime.plan.priority_changes import PriorityChange
 from lighttime.plan.settings import Settings
 from lighttime.scenario.intervals import has_equal_rows
 from lighttime.scenario.run_config import Crash, PlanRevision, RunConfig
@@ -22,17 +23,19 @@ class Stage(NamedTuple):
     settings: Settings
     flows: list[Flow]  # the list of the previous stage, unless the forecast changes
     seed: int  # of the segment losses
+    priority_changes: list[PriorityChange]  # including those of the earlier stages
 
 
 def _list_stages(run_config: RunConfig) -> list[Stage]:
     branch, flows = run_config.branch, run_config.plan.flows
-    last = Stage(0, run_config.radio, run_config.settings, flows, run_config.seed)
+    last = Stage(0, run_config.radio, run_config.settings, flows, run_config.seed, [])
     if branch is None:
         return [last]
     source = branch.source
     past_flows = source.flows if source.change.products else flows
-    first = Stage(0, branch.radio, run_config.settings, past_flows, source.past_seed)
-    last = last._replace(time=source.time, settings=branch.settings)
+    first = Stage(0, branch.radio, run_config.settings, past_flows, source.past_seed, [])
+    changes = branch.priority_changes
+    last = last._replace(time=source.time, settings=branch.settings, priority_changes=changes)
     return [first, last] if source.time else [last]
 
 

@@ -14,7 +14,7 @@ from lighttime.scenario.run_config import RunConfig
 
 def audit_ledgers(run_config: RunConfig, ledgers: Sequence[bytes]) -> Summary:
     """Audit the raw records of each node. The summary's `wall_time_s` is 0."""
-    flows = FlowTable(run_config.plan)
+    flows = FlowTable(run_config)
     parts: list[Evidence] = []
     result = StageResult()
     steps = audit_nodes(

@@ -7,9 +7,14 @@ import numpy as np
 from lighttime.analysis.audit.evidence import Evidence
 from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.priority import is_free_of_bulk, list_bulk_bursts
+from lighttime.analysis.audit.priority_changes import (
+    find_changed_priorities,
+    may_be_changed,
+)
 from lighttime.analysis.audit.ranges import History, Overlay
 from lighttime.analysis.audit.return_routes import limit_to_return_routes
 from lighttime.analysis.audit.shard import Shard
+from lighttime.analysis.audit.streams import FlowTable
 from lighttime.analysis.tables import (
     Table,
     concatenate_tables,
@@ -61,7 +66,8 @@ def _list_unaccepted(shard: Shard) -> Table:
     expedited = bursts[bursts.priority == EXPEDITED]
     burst = join_table(expedited, incarnation=forwards.incarnation, session=forwards.session)
     flow = shard.flows.find_flows(forwards.stream)
-    forwards = forwards[np.where(flow.is_found, flow.priority == EXPEDITED, burst.is_found)]
+    is_known = flow.is_found & ~may_be_changed(shard.flows.priority_changes, forwards)
+    forwards = forwards[np.where(is_known, flow.priority == EXPEDITED, burst.is_found)]
     is_open = np.ones(len(forwards), np.int64)
     forwards.set_columns(id_offset=forwards.custody_id - forwards.first, is_open=is_open)
     forwards.set_columns(is_held=0 * is_open, is_resend=0 * is_open)
@@ -111,6 +117,7 @@ def collect_refusals(shard: Shard) -> Evidence:
     )
     flow = shard.flows.find_flows(declines.stream)
     may_be_expedited = ~flow.is_found | (flow.priority == EXPEDITED)
+    may_be_expedited |= may_be_changed(shard.flows.priority_changes, declines)
     names = ("node", "peer", "time")
     return {
         "unaccepted_transfers": _list_unaccepted(shard),
@@ -144,7 +151,9 @@ def _list_declined(evidence: Evidence) -> Table:
     return transfers[refusal_time < NEVER]
 
 
-def check_overtaking(transfers: Table, evidence: Evidence, findings: Findings) -> None:
+def check_overtaking(
+    flows: FlowTable, transfers: Table, evidence: Evidence, findings: Findings
+) -> None:
     """Check the bulk that left while its sender could not know of a refusal.
 
     `transfers` is the result of `check_transfers`.
@@ -164,6 +173,8 @@ def check_overtaking(transfers: Table, evidence: Evidence, findings: Findings) -
     is_later = transfer.is_found & (transfer.time < stored.time)
     suspects = stored[is_later & (transfer.refusal_time < stored.receipt_time)]
     if len(suspects):
+        suspects, priorities = find_changed_priorities(flows.priority_changes, suspects)
+        suspects = suspects[priorities <= BULK]
         overlay = Overlay([evidence["offers"], suspects], ("stream",))
         parts = overlay.split_records(suspects)
         offer = overlay.find_records(evidence["offers"], parts)

@@ -7,6 +7,10 @@ import numpy as np
 from lighttime.analysis.audit.evidence import Evidence
 from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.policies import find_link_masks
+from lighttime.analysis.audit.priority_changes import (
+    check_changed_labels,
+    may_be_changed,
+)
 from lighttime.analysis.audit.ranges import History, Overlay
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.streams import get_stream_kinds
@@ -38,10 +42,11 @@ _EVENT_COLUMNS: Final = (
 
 
 def _find_priorities(shard: Shard, records: Table) -> IntArray:
-    """Return the priority that each record's stream implies; a client stream implies none."""
+    """Return the priority that each record's stream implies; a client's or a changed one none."""
     flow = shard.flows.find_flows(records.stream)
+    is_known = flow.is_found & ~may_be_changed(shard.flows.priority_changes, records)
     is_report = get_stream_kinds(records.stream) == schema.REPORT_STREAM
-    return np.where(flow.is_found, flow.priority, np.where(is_report, EXPEDITED, _UNKNOWN))
+    return np.where(is_known, flow.priority, np.where(is_report, EXPEDITED, _UNKNOWN))
 
 
 def _find_waits(shard: Shard) -> Table:
@@ -285,6 +290,25 @@ def _list_client_labels(shard: Shard, first_bursts: Table) -> Table:
     return concatenate_tables([queued, forwarded[burst.is_found]], names)
 
 
+def _check_changed_flows(shard: Shard, first_bursts: Table) -> None:
+    """Check the priorities at which the bundles of changed flows were queued and transmitted."""
+    if not len(changes := shard.flows.priority_changes):
+        return
+    queued, forwarded = (
+        records[may_be_changed(changes, records)]
+        for records in (shard.records[schema.QUEUE], shard.records[schema.FORWARD])
+    )
+    burst = join_table(first_bursts, incarnation=forwarded.incarnation, session=forwarded.session)
+    forwarded.set_columns(priority=burst.priority, is_routed=np.zeros(len(forwarded), np.int64))
+    # A refused or evicted bundle can be queued without a routing decision.
+    reasons = schema.HELD_NEIGHBOR_FULL, schema.QUEUED_EXCHANGE
+    queued.set_columns(is_routed=(~np.isin(queued.reason & _REASON_MASK, reasons)).astype(np.int64))
+    names = ("node", "time", "stream", "first", "count", "priority", "is_routed")
+    labels = concatenate_tables([queued, forwarded[burst.is_found]], names)
+    labels.set_columns(flow_priority=shard.flows.find_flows(labels.stream).priority)
+    check_changed_labels(changes, labels, shard.findings)
+
+
 def _list_backdated(shard: Shard) -> Table:
     """Return the client bulk that was created before `end`, when an earlier expedited one was.
 
@@ -325,6 +349,7 @@ def check_priority(shard: Shard) -> Evidence:
         latest = join_table(bulk, link=np.unique(bulk.link))
         shard.carry_rows("bulk_bursts", latest[shard.is_continuing(latest)])
     _check_blocks(shard, first_bursts, bulk)
+    _check_changed_flows(shard, first_bursts)
     waits = _find_waits(shard)
     _check_routed_waits(shard, waits, bulk)
     check_unrouted_waits(shard, waits, bulk)

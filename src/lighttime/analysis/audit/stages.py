@@ -109,7 +109,7 @@ def audit_bundles(flows: FlowTable, evidence: Evidence, findings: Findings) -> E
     check_backdated_offers(evidence, findings)
     receipts = mark_repeated_receipts(evidence["receipts"], flows)
     transfers = check_transfers(evidence | {"receipts": receipts}, findings)
-    check_overtaking(transfers, evidence, findings)
+    check_overtaking(flows, transfers, evidence, findings)
     return {
         "outcomes": aggregate_outcomes(submissions, deadlines),
         "latencies": measure_latencies(submissions),

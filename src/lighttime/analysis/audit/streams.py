@@ -2,10 +2,12 @@
 
 import numpy as np
 
+from lighttime.analysis.audit.priority_changes import list_priority_changes
 from lighttime.analysis.tables import Selection, Table
 from lighttime.ledger.schema import CLIENT_STREAM, FLOW_STREAM, STREAM_KIND_SHIFT, STREAM_NODE_BITS
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.submissions import SubmissionIndex
+from lighttime.scenario.run_config import RunConfig
 
 _NODE_MASK = (1 << STREAM_NODE_BITS) - 1
 
@@ -39,7 +41,8 @@ def compute_weights(offset: IntArray | int, length: IntArray) -> IntArray:
 class FlowTable(Table):
     """The plan's flows; a row's index is the flow's stream."""
 
-    def __init__(self, plan: Plan) -> None:
+    def __init__(self, run_config: RunConfig) -> None:
+        plan = run_config.plan
         values = {
             name: [getattr(flow, name) for flow in plan.flows]
             for name in ("priority", "green_size")
@@ -51,6 +54,7 @@ class FlowTable(Table):
         values["count"] = [flow.count_submissions(flow.end) for flow in plan.flows]
         super().__init__(**{name: np.array(column, np.int64) for name, column in values.items()})
         self.submissions = SubmissionIndex(plan.flows)
+        self.priority_changes = list_priority_changes(run_config)
 
     def find_flows(self, streams: IntArray) -> Selection:
         """Return the flow of each stream; client and report streams are not found."""

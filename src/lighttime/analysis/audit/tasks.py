@@ -134,7 +134,7 @@ def _decode_path(path: bytes) -> Path:
 
 def _load_input(run_directory: Path) -> tuple[RunConfig, FlowTable]:
     run_config = load_run_config(run_directory / "input")
-    return run_config, FlowTable(run_config.plan)
+    return run_config, FlowTable(run_config)
 
 
 def _export_store(task: ExportStore, read_chunks: ChunkReader) -> Steps:

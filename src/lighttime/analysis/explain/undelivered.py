@@ -76,7 +76,7 @@ def classify_window(run: FinishedRun, window: Window) -> Table:
     """
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:
         sections = list(executor.map(partial(_read_section, run, window), run.ledger.nodes))
-    shard = Shard(run.run_config, FlowTable(run.plan), sections, Findings(run.plan), {})
+    shard = Shard(run.run_config, FlowTable(run.run_config), sections, Findings(run.plan), {})
     audit = OutcomeAudit(shard.flows, check_submissions(shard), shard.findings)
     ranges = audit.classify_submissions()
     first = ranges.first.clip(window.start)
@@ -102,7 +102,7 @@ def classify_submissions(run: FinishedRun, streams: list[int]) -> Table:
 
 def _select_missed(run: FinishedRun, window: Window) -> Table:
     ranges = classify_window(run, window)
-    planned = FlowTable(run.plan).find_submissions(ranges.stream, ranges.first)
+    planned = FlowTable(run.run_config).find_submissions(ranges.stream, ranges.first)
     late_counts = count_late(ranges, np.where(planned.is_found, planned.deadline, NEVER))
     is_delivered = ranges.outcome == Outcome.DELIVERED.value
     ranges.set_columns(count=np.where(is_delivered, late_counts, ranges.count))

@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
+from operator import attrgetter
 from typing import Final
 
 from lighttime.ledger.schema import CLIENT_STREAM, FLOW_STREAM, MERGE, STORE, STREAM_KIND_SHIFT
-from lighttime.plan.constants import MINUTE, SECOND, UNLIMITED
+from lighttime.plan.constants import MINUTE, PRIORITY_NAMES, SECOND, UNLIMITED
 from lighttime.plan.fragments import choose_fragment_size, compute_charge, get_base_bundle_size
 from lighttime.plan.model import IntArray
+from lighttime.plan.priority_changes import PriorityTable
 from lighttime.protocol.bp.block import Entry
 from lighttime.protocol.bp.encoder import BundleEncoder
-from lighttime.protocol.bp.header import Header, pack_header, unpack_header
+from lighttime.protocol.bp.header import Header, copy_header, pack_header, unpack_header
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.holdings import NO_GAPS, BundleRange, Holding
@@ -25,6 +27,12 @@ MIN_EXPIRY_PERIOD: Final = SECOND
 MAX_CACHED_HOLDING_COUNT: Final = 512  # a satellite relays thousands of flows, each of them rarely
 
 
+def _replace_priority(header: Header, priority: int) -> Header:
+    changed = copy_header(header)
+    changed.priority = priority
+    return changed
+
+
 class Custodian:
     """Keeps the holdings, the storage budget, the journal and the ledger consistent."""
 
@@ -35,6 +43,7 @@ class Custodian:
         self.encoder = BundleEncoder(context.plan, context.node)
         self.holdings: dict[bytes, Holding] = {}  # by packed header
         self.fragment_limits: IntArray | None = None  # by flow, after a plan update
+        self.priority_changes: PriorityTable | None = None
         node = context.plan.nodes[context.node]
         is_relay = node.transit and len(context.plan.get_neighbors(context.node)) > 1
         self.budget = StorageBudget(node.bundle_capacity, 0, is_relay)
@@ -87,6 +96,45 @@ class Custodian:
             holding = self._create_holding(header, packed_header, size)
             self._register_holding(holding)
         return holding
+
+    def select_copies(self, holding: Holding, first: int, end: int) -> list[BundleRange]:
+        """Return the stored ranges of the bundles `first:end` of `holding`, at any priority."""
+        changes = self.priority_changes
+        if changes is None or holding.stream not in changes.streams:
+            return holding.select_ranges(first, end)
+        ranges: list[BundleRange] = []
+        for priority in range(len(PRIORITY_NAMES)):
+            found = self.holdings.get(pack_header(_replace_priority(holding.header, priority)))
+            ranges += found.select_ranges(first, end) if found is not None else []
+        return sorted(ranges, key=attrgetter("first"))
+
+    def split_by_priority(self, bundle_range: BundleRange) -> list[tuple[BundleRange, int]]:
+        """Return the parts of `bundle_range`, each with its priority after `priority_changes`."""
+        holding, changes = bundle_range.holding, self.priority_changes
+        parts: list[tuple[BundleRange, int]] = []
+        while changes is not None:
+            sequence = bundle_range.get_sequence()
+            priority, end = changes.find_priority(holding.stream, sequence, holding.priority)
+            parts.append((bundle_range, priority))
+            if end >= sequence + bundle_range.count_submissions():
+                break
+            bundle_range = bundle_range.split(end - sequence)
+        return parts
+
+    def change_priority(self, bundle_range: BundleRange, priority: int) -> None:
+        """Move a range without an owner to the holding of `priority`."""
+        old = bundle_range.holding
+        if priority == old.priority:
+            return
+        old.remove_range(bundle_range)
+        self.budget.add_usage(old.storage_class, -bundle_range.get_charge())
+        bundle_range.holding = self.get_holding(_replace_priority(old.header, priority))
+        bundle_range.encoded_size = bundle_range.holding.encoded_size
+        self._add_range(bundle_range)
+        self._record_hold(bundle_range)
+        if not old.ranges:
+            old.cancel()
+            self.discard_if_empty(old)
 
     def discard_if_empty(self, holding: Holding) -> None:
         if holding.interval and len(self.holdings) <= MAX_CACHED_HOLDING_COUNT:

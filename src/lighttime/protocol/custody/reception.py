@@ -120,8 +120,10 @@ class BlockReception:
             position += count
 
     def _take_custody(self, part: BlockPart, first: int, end: int) -> None:
-        if first < end and part.holding.has_bundles(first, end):
-            stored = part.holding.select_ranges(first, end)
+        custodian = self._services.custodian
+        is_changed = custodian.priority_changes is not None
+        if first < end and (is_changed or part.holding.has_bundles(first, end)):
+            stored = custodian.select_copies(part.holding, first, end)
             # Routing or delivery may split or release a range, so the bounds are read first.
             bounds = [(found.first, found.first + found.count) for found in stored]
             for bundle_range in stored:

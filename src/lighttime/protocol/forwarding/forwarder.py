@@ -12,6 +12,7 @@ from lighttime.ledger.schema import (
     STATE_NEIGHBOR_FULL,
     STATE_NO_ROUTE,
     STATE_QUEUED,
+    STATE_UNCONFIRMED,
 )
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.custody.custodian import Custodian
@@ -124,7 +125,31 @@ class Forwarder:
                 else:  # its eviction has failed
                     record_queueing(bundle_range, -1, 0, HELD_NO_ROUTE)
                     self._delivery.receive_range(bundle_range)
+            if self._custodian.priority_changes is not None:
+                outbound = self._change_priorities(outbound)
             self._route_ranges(outbound, reason)
+
+    def submit_reprioritized(self) -> None:
+        """Add the waiting ranges whose priority has changed to the work list."""
+        custodian, changes = self._custodian, self._custodian.priority_changes
+        ranges: list[BundleRange] = []
+        for holding in custodian.holdings.values():
+            if changes is not None and holding.stream in changes.streams:
+                ranges += holding.ranges if holding.destination != self.context.node else []
+        for bundle_range in sort_for_routing(ranges):
+            owner = bundle_range.owner
+            if owner is not None and owner.state != STATE_UNCONFIRMED:
+                for part, priority in custodian.split_by_priority(bundle_range):
+                    if priority != part.holding.priority:
+                        self.submit_range(part, QUEUED_RETRY)
+
+    def _change_priorities(self, ranges: list[BundleRange]) -> list[BundleRange]:
+        parts: list[BundleRange] = []
+        for bundle_range in ranges:
+            for part, priority in self._custodian.split_by_priority(bundle_range):
+                self._custodian.change_priority(part, priority)
+                parts.append(part)
+        return parts
 
     def withdraw_fragment(self, bundle_range: BundleRange) -> bool:
         """Take a local fragment out of its assembly, or return False if that is complete."""

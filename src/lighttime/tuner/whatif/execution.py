@@ -39,7 +39,7 @@ from lighttime.scenario.change_types import Change
 from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.products import split_flows
+from lighttime.scenario.products import list_priority_changes, split_flows
 from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.whatif.options_file import OptionsSource, read_options
 from lighttime.tuner.whatif.output import OUTPUT_NAMES, SUMMARY_NAME, write_outputs
@@ -85,8 +85,9 @@ def _evaluate_options(
 
     def evaluate_option(change: Change, results: list[TrialResult]) -> _Evaluation:
         name, time = change.description, change.time or 0
-        parts = split_flows(products.plan.flows, (*base_rules, *change.products), time)
-        option = OptionProducts(products, parts, periods, len(seeds))
+        arguments = products.plan.flows, (*base_rules, *change.products), time
+        parts, priority_changes = split_flows(*arguments), list_priority_changes(*arguments)
+        option = OptionProducts(products, parts, priority_changes, periods, len(seeds))
         samples = [*sample_pool.map(option.add_sample, count(), seeds, results, repeat(time))]
         return _Evaluation(
             change, samples, option.tabulate_products(name), option.tabulate_volumes(name)

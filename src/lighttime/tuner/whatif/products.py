@@ -10,6 +10,7 @@ from msgspec import structs
 from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
 from lighttime.plan.model import IntArray, Plan
+from lighttime.plan.priority_changes import PriorityChange
 from lighttime.plan.submissions import SubmissionIndex
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.ranking import compute_miss_score
@@ -79,7 +80,12 @@ class OptionProducts:
     """Collects the samples of one option. Threads may add different samples at the same time."""
 
     def __init__(
-        self, products: ProductTable, parts: list[FlowPart], periods: Periods, sample_count: int
+        self,
+        products: ProductTable,
+        parts: list[FlowPart],
+        priority_changes: list[PriorityChange],
+        periods: Periods,
+        sample_count: int,
     ) -> None:
         self._products = products
         self._periods = periods
@@ -87,6 +93,8 @@ class OptionProducts:
         self._priorities = np.full(len(products.sizes), _DROPPED)
         for part in parts:
             self._priorities[self._rows[part.flow.name]] = part.flow.priority
+        for stream, first, end, priority in priority_changes:
+            self._priorities[products.offsets[stream] :][first:end] = priority
         self._dropped_count = int((self._priorities == _DROPPED).sum())
         # By sample and product: the time of the delivery, or `NEVER`.
         self._times = np.empty((sample_count, len(products.sizes)), np.int64)
