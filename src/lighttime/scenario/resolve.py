@@ -185,7 +185,8 @@ def _remove_reservations(revision: PlanRevision, changes: list[PriorityChange]) 
     if table is None or not changes:
         return revision
     priorities = PriorityTable(changes)
-    is_kept = [priorities.find_priority(*key, -1)[0] < 0 for key in table[1:3].T.tolist()]
+    keys = table[1:3].T.tolist()
+    is_kept = [priorities.find_priority(stream, number, -1)[0] < 0 for stream, number in keys]
     tables = revision.routing_tables | {"reservations": table.compress(is_kept, axis=1)}
     return structs.replace(revision, routing_tables=tables)
 

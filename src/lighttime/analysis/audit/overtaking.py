@@ -173,8 +173,8 @@ def check_overtaking(
     is_later = transfer.is_found & (transfer.time < stored.time)
     suspects = stored[is_later & (transfer.refusal_time < stored.receipt_time)]
     if len(suspects):
-        suspects, priorities = find_changed_priorities(flows.priority_changes, suspects)
-        suspects = suspects[priorities <= BULK]
+        changed, priorities = find_changed_priorities(flows.priority_changes, suspects)
+        suspects = changed[priorities <= BULK]
         overlay = Overlay([evidence["offers"], suspects], ("stream",))
         parts = overlay.split_records(suspects)
         offer = overlay.find_records(evidence["offers"], parts)

@@ -8,7 +8,7 @@ from lighttime.analysis.audit.evidence import Evidence
 from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.policies import find_link_masks
 from lighttime.analysis.audit.priority_changes import (
-    check_changed_labels,
+    find_changed_priorities,
     may_be_changed,
 )
 from lighttime.analysis.audit.ranges import History, Overlay
@@ -305,8 +305,12 @@ def _check_changed_flows(shard: Shard, first_bursts: Table) -> None:
     queued.set_columns(is_routed=(~np.isin(queued.reason & _REASON_MASK, reasons)).astype(np.int64))
     names = ("node", "time", "stream", "first", "count", "priority", "is_routed")
     labels = concatenate_tables([queued, forwarded[burst.is_found]], names)
-    labels.set_columns(flow_priority=shard.flows.find_flows(labels.stream).priority)
-    check_changed_labels(changes, labels, shard.findings)
+    if len(labels):
+        parts, priorities = find_changed_priorities(changes, labels)
+        is_old = parts.priority == shard.flows.find_flows(parts.stream).priority
+        may_be_old = (priorities < 0) | (parts.is_routed == 0)
+        is_valid = (parts.priority == priorities) | (is_old & may_be_old)
+        shard.findings.require("priority.mislabeled", parts, is_valid)
 
 
 def _list_backdated(shard: Shard) -> Table:

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.ranges import Overlay
 from lighttime.analysis.tables import BoolArray, Table
 from lighttime.plan.constants import NEVER
@@ -21,8 +20,8 @@ def list_priority_changes(run_config: RunConfig) -> Table:
 
 def may_be_changed(changes: Table, records: Table) -> BoolArray:
     """Return which `records` have a flow in which, by their time, priorities differ."""
-    is_changed: BoolArray = np.isin(records.stream, changes.stream)
-    return is_changed & (records.time >= changes.time.min(initial=NEVER))
+    is_later: BoolArray = records.time >= changes.time.min(initial=NEVER)
+    return is_later & np.isin(records.stream, changes.stream)
 
 
 def find_changed_priorities(changes: Table, records: Table) -> tuple[Table, IntArray]:
@@ -31,14 +30,3 @@ def find_changed_priorities(changes: Table, records: Table) -> tuple[Table, IntA
     parts = overlay.split_records(records)
     change = overlay.find_records(changes, parts)
     return parts, np.where(change.is_found & (change.time <= parts.time), change.priority, -1)
-
-
-def check_changed_labels(changes: Table, labels: Table, findings: Findings) -> None:
-    """Check each `priority`. Unless `is_routed`, it may still be the `flow_priority`."""
-    if len(labels):
-        parts, priorities = find_changed_priorities(changes, labels)
-        may_be_old = (priorities < 0) | (parts.is_routed == 0)
-        is_valid = (parts.priority == priorities) | (
-            may_be_old & (parts.priority == parts.flow_priority)
-        )
-        findings.require("priority.mislabeled", parts, is_valid)

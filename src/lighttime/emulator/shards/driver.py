@@ -105,8 +105,13 @@ class ShardedDriver:
         self._command_count = self._reply_count = 0
         self.replies: list[ShardReply] = []  # the latest of each shard
         request = ShardRequest(
-            *(None if snapshot and snapshot.is_continued else run_config, snapshot, owners),
-            *(prefetcher_count, capture_directory, descriptors, self._mailboxes),
+            None if snapshot and snapshot.is_continued else run_config,
+            snapshot,
+            owners,
+            prefetcher_count,
+            capture_directory,
+            descriptors,
+            self._mailboxes,
         )
         assert self._server.stdin
         with suppress(BrokenPipeError), self._server.stdin as pipe:
