@@ -21,13 +21,14 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.simulation import ReplayLimits
-from lighttime.replay.worker import build_trial_config, identify_past, list_trials, run_trial
+from lighttime.replay.worker import build_trial_model, identify_past, list_trials, run_trial
+from lighttime.scenario.branches import remove_change
 from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import Change
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.schema import FaultTable
-from tests.support.random_changes import ERROR_MODEL, KINDS, make_base, make_change
+from tests.support.random_changes import ERROR_MODEL, KINDS, make_base, make_change, run_with_load
 from tests.support.small_networks import make_random_relay_scenario
 from tests.support.telecom_scenarios import make_telecom_scenario
 from verification.congested_scenarios import generate_congested_case, generate_distant_case
@@ -109,6 +110,18 @@ def remove_durations(result):
     return structs.replace(result, seconds=0, cpu_seconds=0, fork_time=0)
 
 
+def check_latest_load(model, trial):
+    """Load the timeline of `trial` into running nodes at its limit, and audit their ledgers."""
+    scenario = build_trial_model(model, trial).build_scenario(trial.sample)
+    old_config, new_config = (
+        model.resolve_scenario(item, None) for item in (remove_change(scenario), scenario)
+    )
+    ledgers = run_with_load(old_config, new_config)
+    if ledgers != run_in_process(new_config):
+        return ["the ledgers differ after a load at the limit"]
+    return audit_ledgers(new_config, ledgers).violations[:1]
+
+
 def compare_trials(seed, job_counts=(1, 1)):
     """Return the counts of forked and other trials, and a line for each wrong one.
 
@@ -132,10 +145,8 @@ def compare_trials(seed, job_counts=(1, 1)):
             label = f"seed {seed}, trial {index}"
             if not fresh.digest or remove_durations(forked) != remove_durations(fresh):
                 problems.append(f"{label}: {forked.error or fresh.error or 'the results differ'}")
-            elif any(change.products for change in trial.plan_changes):
-                run_config = build_trial_config(model, trial)
-                summary = audit_ledgers(run_config, run_in_process(run_config))
-                problems += [f"{label}: {item}" for item in summary.violations[:1]]
+            elif trial.plan_changes:
+                problems += [f"{label}: {text}" for text in check_latest_load(model, trial)]
     return counts, problems
 
 

@@ -8,7 +8,8 @@ from lighttime.tuner.whatif.options_file import read_options
 from tests.support.whatif import OPTIONS, build_rover_scenario
 
 
-def test_host_replays_options_with_the_local_digests(testbed):
+def test_host_replays_options_with_the_local_digests(testbed, monkeypatch):
+    monkeypatch.setattr("lighttime.replay.runner.MIN_FORKED_SECONDS", 0)
     faults = [{"kind": "lost", "link": "rover->dss14", "at": "6 h"}]
     model = SampleModel(apply_changes(build_rover_scenario(), "90 min", faults=faults))
     changes, _ = read_options(OPTIONS[1:4], model.scenario, model.scenario.branch.time)
@@ -19,6 +20,7 @@ def test_host_replays_options_with_the_local_digests(testbed):
             rows = runner.replay_changes(
                 "", [[change] for change in changes], [Sample(1, True)], records_deliveries=True
             )
+        assert sum(result.fork_time > 0 for (result,) in rows) >= 2
         results.append([(result.digest, result.deliveries) for (result,) in rows])
     assert results[0] == results[1]
     assert len({digest for digest, _ in results[0]}) == len(changes)

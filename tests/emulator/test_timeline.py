@@ -5,33 +5,25 @@ from random import Random
 
 import pytest
 
-from lighttime.emulator.divergence import find_load_limit
-from lighttime.emulator.in_process import Simulation, run_in_process
+from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.scenario.branches import remove_change
 from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.schema import CancellationTable, FaultTable
-from lighttime.scenario.timeline import Timeline
-from tests.support.random_changes import KINDS, load_random_option, make_base
+from tests.support.random_changes import (
+    KINDS,
+    find_limit,
+    load_random_option,
+    make_base,
+    run_with_load,
+)
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 
 def build_config(scenario, seed=None):
     return build_run_config(scenario, seed=seed, payload_mode="virtual")
-
-
-def find_limit(old_config, new_config):
-    return find_load_limit(Timeline(old_config), Timeline(new_config))
-
-
-def run_with_load(old_config, new_config):
-    simulation = Simulation(old_config)
-    simulation.run_until(find_limit(old_config, new_config))
-    simulation.load_timeline(new_config)
-    simulation.run_until(new_config.plan.end)
-    return simulation.close()
 
 
 def make_relay():

@@ -18,9 +18,15 @@ from lighttime.scenario.model import ErrorModel
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
-from lighttime.scenario.schema import CancellationTable
+from lighttime.scenario.schema import CancellationTable, ProductTable
 from tests.emulator.test_state_pickle import run_with_restores
-from tests.support.random_changes import ERROR_MODEL, KINDS, load_random_option, make_base
+from tests.support.random_changes import (
+    ERROR_MODEL,
+    KINDS,
+    convert_to_named_list,
+    load_random_option,
+    make_base,
+)
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 
@@ -188,3 +194,33 @@ def test_added_short_link_reserves_storage_for_each_block_because_it_has_no_inpu
         for peer in (0, 1)
     ]
     assert reserved_durations[0] == 0 and reserved_durations[1] > 200 * MILLISECOND
+
+
+@pytest.mark.parametrize("algorithm", ["balanced", "sabr"])
+@pytest.mark.parametrize("relay_pass_start", [100, 1200])
+@pytest.mark.parametrize("crash_times", [(), (800,), (990, 1100)])
+def test_stored_product_leaves_first_once_it_is_expedited(algorithm, relay_pass_start, crash_times):
+    """At the branch, the products are at the relay or at their source. One fits in each pass."""
+    contacts = both_ways("a", "b", relay_pass_start, relay_pass_start + 200, 1e6)
+    for start in range(2000, 9000, 1000):
+        contacts += both_ways("b", "c", start, start + 100, 1e5)
+    flows = [make_flow("a", "c", count=5, size=1_000_000)]
+    crashes = [(node, time, 20) for time in crash_times for node in "ab"]
+    settings = [f"routing.algorithm={algorithm}", "max_bundle_size=300 kB"]
+    base = make_scenario(
+        contacts, flows, nodes="abc", crashes=crashes, settings=settings, end=10_000
+    )
+    flow = convert_to_named_list(base.plan.flows[0], base.plan.end)
+    base = replace(base, plan=replace(base.plan, flows=[flow]))
+    first_numbers = []
+    for rules in [(), (ProductTable(name="*-04", priority="expedited"),)]:
+        option = change_scenario(base, Change("", time=1000 * SECOND, products=rules))
+        run_config, ledgers = replay_scenario(option, 1)
+        summary = audit_ledgers(run_config, ledgers)
+        assert summary.has_passed and summary.is_fully_delivered
+        rows = np.frombuffer(ledgers[2], np.int64).reshape(-1, schema.ROW_WIDTH)
+        first_numbers.append(rows[rows[:, 1] == schema.DELIVER][0, 3])
+    assert first_numbers == [0, 4]
+    change = Change("", ("timers.margin=2s",), time=1000 * SECOND)
+    unchanged = replay_scenario(change_scenario(base, change), 1)[1]
+    assert "priority.mislabeled" in str(audit_ledgers(run_config, unchanged).violations)

@@ -6,6 +6,8 @@ from dataclasses import replace
 import numpy as np
 from msgspec import structs
 
+from lighttime.emulator.divergence import find_load_limit
+from lighttime.emulator.in_process import Simulation, run_in_process
 from lighttime.plan.constants import MILLISECOND, PRIORITY_NAMES, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import SubmissionList
@@ -18,6 +20,7 @@ from lighttime.scenario.model import CrashModel, ErrorModel
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import PlanRevision
 from lighttime.scenario.schema import CancellationTable, FaultTable, ProductTable
+from lighttime.scenario.timeline import Timeline
 from lighttime.scenario.usable_time import reduce_to_usable_time
 from tests.support.small_networks import make_random_scenario
 
@@ -122,3 +125,18 @@ def load_random_option(random, base, time, kinds):
         except InputError as error:
             assert re.search("no (planned contact|product|link)|unknown product", str(error)), error
     return load_changed_scenario(base, base.settings, [Change("", time=time)])
+
+
+def find_limit(old_config, new_config):
+    return find_load_limit(Timeline(old_config), Timeline(new_config))
+
+
+def run_with_load(old_config, new_config):
+    """Return the ledgers of nodes that run `old_config` for as long as they may."""
+    simulation = Simulation(old_config)
+    if (limit := find_limit(old_config, new_config)) < 0:
+        return run_in_process(new_config)
+    simulation.run_until(limit)
+    simulation.load_timeline(new_config)
+    simulation.run_until(new_config.plan.end)
+    return simulation.close()

@@ -118,7 +118,7 @@ def test_ineffective_parts_of_an_option_cause_warnings(tmp_path):
     nodes = [{"name": "rover", "antennas": 1}, *({"name": name} for name in NODE_NAMES)]
     option = {
         "add_contacts": make_pass("dss43", "03:10", "03:20")[:1],
-        "products": [{"flow": "images", "priority": "expedited"}],
+        "products": [{"flow": "images", "drop": True}],
     }
     _, warnings = read_options([option], build_rover_scenario(nodes=nodes), 5400 * 10**9)
     expected = "only one direction of rover->dss43", "antenna conflict", "skips 2 products"
@@ -185,7 +185,7 @@ REFUSED_LINES = {
     '  { link = "rover<->dss14", start = "7 h" }]': "has no planned contact",
     'products = [{ name = "image-9", drop = true },': "unknown product 'image-9'",
     '  { flow = "imags", drop = true },': "did you mean 'images'",
-    '  { name = "image-0", priority = "bulk" },': "this changes the past",
+    '  { name = "image-0", drop = true },': "an accepted one cannot be dropped",
     '  { name = "image-7" }]': "either `priority` or `drop = true`",
     'faults = [{ kind = "lost", link = "rover->dss14", at = "85 min" }]': "this changes the past",
     'add_contacts = "early.csv"': "early.csv:2: this changes the past",

@@ -42,9 +42,8 @@ def _find_knowledge_difference(old: Timeline, new: Timeline) -> int:
 
     def digest_stages(timeline: Timeline) -> list[tuple[int, object]]:
         return [
-            (item.time, (_digest_table(item.radio), compute_digest(values)))
-            for item in timeline.stages
-            for values in [(item.settings, item.flows, item.priority_changes)]
+            (time, (_digest_table(radio), settings, compute_digest(flows), priority_changes))
+            for time, radio, settings, flows, _, priority_changes in timeline.stages
         ]
 
     def digest_revisions(run_config: RunConfig) -> list[tuple[int, object]]:

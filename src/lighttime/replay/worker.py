@@ -105,7 +105,13 @@ def identify_past(model: SampleModel, trial: Trial) -> str | None:
     ):
         return None
     changes = [change.time or change for change in trial.plan_changes]
-    return compute_digest((trial.settings, changes, trial.variant_index))
+    # A further link shifts the link indexes in the ledger from the start.
+    plan = model.scenario.plan
+    links = {item[:3] for change in trial.plan_changes for item in change.new_contacts}
+    new_links = [
+        link for link in links if link[2] not in plan.link_type[plan.find_links(*link[:2])]
+    ]
+    return compute_digest((trial.settings, changes, sorted(new_links), trial.variant_index))
 
 
 def _remove_stress(trial: Trial) -> Trial:
