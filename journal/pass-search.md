@@ -38,4 +38,8 @@ Wall times are omitted, because the machine was overloaded.
   replays on that case: about 60 before the reduction, with and without it.
 - **Refitting a failed release** alone had not passed after three tries in the second case, since new samples lose other passes.
 - **Most replays of the second case are wasted** on a larger request for random losses, which unseen samples then
-  reject. A cheap test for unrelated misses would save them.
+  reject. The request now grows only if four samples miss products that are underway at one time. That saved 204 of 885 replays.
+- **The own sample was treated as the truth.** Its future is one random draw. The second case got a request of two passes that cut
+  its misses from 16 to 13, and raised the mean of unseen samples from 2.9 to 3.0. A request that neither cures the own sample
+  nor helps in others is now dropped. The releases then need one variant instead of two, so the case takes 490 replays in all.
+  Dropping every request without a gain in unseen samples was rejected: `run` can prove a complete cure, and the output names its scope.

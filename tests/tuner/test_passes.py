@@ -3,12 +3,15 @@
 import dataclasses
 import json
 
+import numpy as np
 import polars as pl
 import pytest
 
 import lighttime
+from lighttime.plan.constants import HOUR
 from lighttime.plan.errors import InputError
 from lighttime.replay.runner import InlineExecutor
+from lighttime.scenario.intervals import select_rows
 from lighttime.tuner.passes.text import list_conclusions
 from tests.support.commands import capture_command
 from tests.support.whatif import CANCEL, build_rover_scenario, make_pass
@@ -119,6 +122,18 @@ def test_request_grows_for_misses_of_other_samples(tmp_path):
     assert not summary.own_missed_count and result.request
     before, after = (summary.get_option(name) for name in ("as-planned", "request"))
     assert after.rank < before.rank
+
+
+@pytest.mark.parametrize(("end", "request_count"), [("04:12", 0), ("04:30", 1)])
+def test_pass_for_the_own_sample_alone_must_prevent_all_its_misses(tmp_path, end, request_count):
+    scenario = build_rover_scenario(error_model={"lost": 1e-6})
+    contacts = scenario.plan.contacts
+    actual = select_rows(contacts, np.flatnonzero(contacts.start != 3 * HOUR))
+    scenario = dataclasses.replace(scenario, actual=actual)
+    candidates = make_pass("dss43", "04:00", end)
+    summary = plan_inline(scenario, tmp_path, candidates, max_release_count=0).summary
+    assert summary.own_missed_count > 1 and len(summary.request) == request_count
+    assert not any(sample.cost for sample in summary.get_option("as-planned").samples)
 
 
 def test_ended_budget_is_stated(tmp_path):

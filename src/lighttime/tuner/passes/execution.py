@@ -91,6 +91,7 @@ def _select_passes(
         if candidates:
             request.fit_own_sample()
         if candidates and is_random:
+            request.drop_incidental_passes(seeds)
             selection.seeds = request.enlarge_request(seeds)
     except OutOfTimeError:
         selection.is_finished = False

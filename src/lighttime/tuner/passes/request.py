@@ -6,6 +6,8 @@ from typing import Final
 
 import numpy as np
 
+from lighttime.plan.model import Plan
+from lighttime.replay.outcome import Outcome
 from lighttime.replay.runner import OutOfTimeError
 from lighttime.tuner.passes.inventory import Track
 from lighttime.tuner.passes.shortlist import Shortlist
@@ -18,6 +20,7 @@ from lighttime.tuner.passes.trials import (
     has_lower_costs,
     list_prefix_lengths,
 )
+from lighttime.tuner.remedies.missed_routes import find_due_period
 from lighttime.tuner.remedies.reduction import reduce_parts
 
 SINGLE_COUNT: Final = 20  # per step: the first passes of the shortlist, each added alone
@@ -25,7 +28,20 @@ GROUP_COUNT: Final = 10  # per step: prefixes of the shortlist, most of them sho
 MAX_STEP_COUNT: Final = 4
 MAX_FITTED_COUNT: Final = 3  # of the failed samples to which one enlargement is fitted
 MAX_ENLARGEMENT_COUNT: Final = 2
+MIN_RELATED_COUNT: Final = 4  # chance explains a gain in fewer samples
 MIN_ON_TIME_SHARE: Final = 0.95  # of the unseen samples, for a request that meets the deadlines
+
+
+def _find_related_misses(plan: Plan, outcomes: Sequence[Outcome]) -> list[int]:
+    """Return the indexes of the most `outcomes` whose missed products are underway at one time."""
+    rows = [
+        (index, *find_due_period(plan, missed))
+        for index, outcome in enumerate(outcomes)
+        for missed in outcome.missed_ranges
+    ]
+    indexes, starts, ends = np.reshape(rows, (-1, 3)).T
+    groups = (np.unique(indexes[(starts <= time) & (time <= ends)]) for time in np.unique(starts))
+    return max((group.tolist() for group in groups), key=len, default=[])
 
 
 class _Fit:
@@ -76,15 +92,17 @@ class _Fit:
                 return
             cost, chosen = min(costs), singles[costs.index(min(costs))]
 
-    def remove_passes(self) -> bool:
-        """Drop what the cost does not need. Return False if the budget ended first."""
+    def remove_passes(self) -> None:
+        """Drop what the cost does not need."""
+        self._try_sets([self.best])
 
         def is_sufficient(tracks: list[Track], others: Iterator[list[Track]]) -> bool:
             next_sets = [*map(tuple, islice(others, self._trials.runner.worker_count))]
             self._try_sets([tuple(tracks)], next_sets)
             return self.best == tuple(tracks)
 
-        return reduce_parts([*self.best], is_sufficient)[1]
+        if not reduce_parts([*self.best], is_sufficient)[1]:
+            raise OutOfTimeError
 
 
 class RequestSearch:
@@ -97,8 +115,7 @@ class RequestSearch:
 
     def _fit_samples(self, fit: _Fit) -> None:
         fit.add_passes(self._shortlist)
-        if not fit.remove_passes():
-            raise OutOfTimeError
+        fit.remove_passes()
 
     def fit_own_sample(self) -> None:
         """Find the request for the scenario as `lighttime run` replays it."""
@@ -115,20 +132,45 @@ class RequestSearch:
         costs = [*map(compute_miss_cost, self._trials.measure_cases(cases))]
         return np.reshape(costs, (len(sets), -1))
 
+    def drop_incidental_passes(self, seeds: list[int]) -> None:
+        """Drop the passes that only repair random losses of the own sample.
+
+        They stay if they leave it without any miss, which `lighttime run` then proves.
+        """
+        trials, tracks = self._trials, self.tracks
+        if not (tracks and self._measure_costs([tracks], [trials.own_seed]).item()):
+            return
+        trials.label = "Testing the request on further samples"
+        if len(tracks) > 1 and self._has_gain(tracks, seeds):
+            fit = _Fit(trials, trials.draw_seeds(MAX_FITTED_COUNT), tracks)
+            fit.remove_passes()
+            if self._has_gain(fit.best, seeds):
+                self.tracks = fit.best
+        if not self._has_gain(self.tracks, seeds):
+            self.tracks = ()
+
+    def _has_gain(self, tracks: Tracks, seeds: list[int]) -> bool:
+        """Very few samples never exclude chance, so a gain in all of them counts too."""
+        costs, planned_costs = self._measure_costs([tracks, ()], seeds)
+        return bool((costs < planned_costs).all()) or has_lower_costs(costs, planned_costs)
+
     def enlarge_request(self, seeds: list[int]) -> list[int]:
         """Add passes for the failures among `seeds`. Return seeds that nothing was fitted to.
 
         Random losses miss at unrelated times, and a pass for one of them helps no other sample.
-        So a larger request must beat the smaller one on further samples.
+        So only simultaneous misses are fitted, and a larger request must beat the smaller one on
+        further samples.
         """
         trials = self._trials
         for _ in range(MAX_ENLARGEMENT_COUNT):
             trials.label = "Testing the request on further samples"
-            (costs,) = self._measure_costs([self.tracks], seeds)
-            if np.mean(costs == 0) >= MIN_ON_TIME_SHARE:
+            outcomes = trials.measure_cases([Case(seed, self.tracks) for seed in seeds])
+            if np.mean([not compute_miss_cost(item) for item in outcomes]) >= MIN_ON_TIME_SHARE:
                 break
-            failed_seeds = [seed for seed, cost in zip(seeds, costs, strict=True) if cost]
-            fitted_seeds = self.fitted_seeds + failed_seeds[:MAX_FITTED_COUNT]
+            indexes = _find_related_misses(self._shortlist.plan, outcomes)
+            if len(indexes) < min(MIN_RELATED_COUNT, len(seeds)):
+                break
+            fitted_seeds = self.fitted_seeds + [seeds[item] for item in indexes[:MAX_FITTED_COUNT]]
             self._fit_samples(fit := _Fit(trials, fitted_seeds, self.tracks))
             if fit.best == self.tracks:
                 break

@@ -25,7 +25,7 @@ class Shortlist:
     ) -> None:
         contacts = list_contacts(plan, merge_passes(table))
         contacts += [row for track in tracks for row in track.contacts]
-        self._plan = plan = build_contact_plan(plan, remove_overlaps(contacts))
+        self.plan = plan = build_contact_plan(plan, remove_overlaps(contacts))
         columns = plan.link_source.tolist(), plan.link_destination.tolist(), plan.link_type.tolist()
         links = {key: link for link, key in enumerate(zip(*columns, strict=True))}
         self._periods = {
@@ -47,7 +47,7 @@ class Shortlist:
         routes, where a hop that was used counts twice.
         """
         routes = defaultdict[int, list[tuple[int, int, int, int]]](list)  # by link
-        for index, route in enumerate(list_missed_routes(self._plan, outcomes)):
+        for index, route in enumerate(list_missed_routes(self.plan, outcomes)):
             for weight, links in (1, route.onward_links), (2, route.used_links):
                 for link in links:
                     routes[link].append((weight, index, route.start, route.end))
