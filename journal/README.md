@@ -80,6 +80,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |
 | [scale-out](scale-out.md) | Scaling out |
 | [scenario-loading](scenario-loading.md) | Loading scenarios |
+| [schedule-formats](schedule-formats.md) | Teams' own tables: mappings, two-way rows, workbooks and simple schedules |
 | [search-pruning](search-pruning.md) | Searches that explored other planets |
 | [segment-batches](segment-batches.md) | Runs of bundles and batches of segments |
 | [shards](shards.md) | Shards |

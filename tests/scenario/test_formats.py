@@ -129,7 +129,11 @@ def test_spreadsheet_timestamp_sets_the_epoch(load_text, text):
         ("a.csv", CCSDS.replace("bps", "KBPS") + "a,b,0,9,1,1,x", ":2: .*a unit.*bits or bytes"),
         ("a.csv", "tx,rx,aos,los,rate_bps,range_km\na,b,0,9,1,800 m", ":2: .*not a distance"),
         ("a.csv", "from;to;start;end;rate_bps;delay\na;b;0;9;256.000;1", ":2: .*thousands"),
-        ("a.csv", "tx,rx,aos,los,Uplink (kbps),delay\na,b,0,9,1,1", ":1: .*Uplink.*needs two rows"),
+        (
+            "a.csv",
+            "tx,rx,aos,los,Uplink (kbps),delay\na,b,0,9,1,1",
+            ":1: .*Uplink.*unless you give --two-way",
+        ),
         ("a.csv", "tx,rx,aos,los,rate_bps,range\na,b,0,9,1,1", ":1: no delay column"),
         ("a.csv", "from,to,start,end,rate_bps\na,b,0,9,1", ":1: no delay column"),
         ("a.csv", "from,to,start,end,rate_bps,delay\na,b,0,9,1,0,5", ":2: more cells"),

@@ -173,7 +173,7 @@ def test_flow_name_keeps_its_characters(load_list):
         (f"units,{REQUIRED}\nMbit,1,a,b,9", ":2: size: '9 Mbit' is not a size"),
         (f"units,{REQUIRED}\nMB,1,a,b,9\n,2,a,b,9", ":3: size: '9' is a bare number"),
         (f"units,{REQUIRED},lifetime\nh,1,a,b,9,1", ":1: the column 'units' is ambiguous"),
-        (f"{REQUIRED},lifetime (sols)\n1,a,b,9,2", ":1: .*unknown unit 'sols'"),
+        (f"{REQUIRED},lifetime (orbits)\n1,a,b,9,2", ":1: .*unknown unit 'orbits'"),
         (f"{REQUIRED},lifetime\n1,a,b,9,0.25", ":2: lifetime: .*number of days"),
         (f"{REQUIRED},deadline\n1,a,b,9,47484.25", ":2: deadline: .*number of days"),
         (f"date,{REQUIRED},deadline\n2030-01-01,00:01:00,a,b,9,06:00:00", ":2: deadline: .*laten"),

@@ -114,10 +114,10 @@ def test_keywords_ignore_case(tmp_path):
     assert scenario.faults[0].outage
 
 
-@pytest.mark.parametrize("name", ["schedule.xml", "schedule.csv", "schedule.json"])
-def test_xml_is_refused_as_such(tmp_path, name):
+@pytest.mark.parametrize("name", ["schedule.csv", "schedule.json"])
+def test_xml_with_another_extension_is_refused_as_such(tmp_path, name):
     text = '<?xml version="1.0"?>\n<simpleSchedule>\n</simpleSchedule>\n'
-    with pytest.raises(InputError, match="XML files, such as CCSDS simple schedules, are not"):
+    with pytest.raises(InputError, match="give such a plan the extension"):
         load_plan_text(tmp_path, text, name)
 
 

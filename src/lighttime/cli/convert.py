@@ -5,7 +5,15 @@ from typing import Annotated
 
 import typer
 
-from lighttime.cli.options import DelayOption, FormatOption, RateOption, TimeReferenceOption
+from lighttime.cli.options import (
+    ColumnOption,
+    DelayOption,
+    FormatOption,
+    RateOption,
+    ReverseRateOption,
+    TimeReferenceOption,
+    TwoWayOption,
+)
 from lighttime.plan.errors import InputError
 
 
@@ -19,6 +27,9 @@ def convert_command(
     rate: RateOption = None,
     delay: DelayOption = None,
     time_reference: TimeReferenceOption = None,
+    columns: ColumnOption = None,
+    two_way: TwoWayOption = False,
+    reverse_rate: ReverseRateOption = None,
     force: Annotated[bool, typer.Option("--force", help="Replace an existing file.")] = False,
 ) -> None:
     """Convert a contact plan, and list what the target format loses."""
@@ -27,7 +38,9 @@ def convert_command(
     from lighttime.scenario.formats.reader import get_format_name
     from lighttime.scenario.writer import write_files
 
-    options = parse_plan_options(plan_format, rate, delay, time_reference or ())
+    options = parse_plan_options(
+        plan_format, rate, delay, time_reference or (), columns or (), two_way, reverse_rate
+    )
     format_name = target or get_format_name(output)
     if format_name is None:
         raise InputError(f"{output}: use the extension .csv, .ionrc, .json or .ccp, or pass --to")

@@ -8,7 +8,15 @@ from typing import Annotated
 
 import typer
 
-from lighttime.cli.options import DelayOption, FormatOption, RateOption, TimeReferenceOption
+from lighttime.cli.options import (
+    ColumnOption,
+    DelayOption,
+    FormatOption,
+    RateOption,
+    ReverseRateOption,
+    TimeReferenceOption,
+    TwoWayOption,
+)
 from lighttime.plan.errors import InputError
 
 
@@ -21,6 +29,9 @@ def init_command(
     rate: RateOption = None,
     delay: DelayOption = None,
     time_reference: TimeReferenceOption = None,
+    columns: ColumnOption = None,
+    two_way: TwoWayOption = False,
+    reverse_rate: ReverseRateOption = None,
     force: Annotated[bool, typer.Option("--force", help="Replace an existing file.")] = False,
 ) -> None:
     """Write a commented scenario around a contact plan."""
@@ -29,7 +40,9 @@ def init_command(
     from lighttime.scenario.template import format_initial_scenario
     from lighttime.scenario.writer import write_files
 
-    options = parse_plan_options(plan_format, rate, delay, time_reference or ())
+    options = parse_plan_options(
+        plan_format, rate, delay, time_reference or (), columns or (), two_way, reverse_rate
+    )
     path = output if output.suffix.lower() == ".toml" else output / SCENARIO_FILE_NAME
     with contextlib.suppress(FileNotFoundError):
         path.stat()  # raises OSError for a loop of symbolic links

@@ -31,8 +31,8 @@ FormatOption = Annotated[
     str | None,
     typer.Option(
         "--format",
-        help="The plan's format: csv, ion, dtnsim, pycgr, hdtn, tvg, pons, ccp, asabr or access "
-        "(default: by extension and content).",
+        help="The plan's format: csv, ion, dtnsim, pycgr, hdtn, tvg, pons, ccp, asabr, access "
+        "or ssf (default: by extension and content).",
     ),
 ]
 RateOption = Annotated[
@@ -41,6 +41,21 @@ RateOption = Annotated[
 TimeReferenceOption = Annotated[
     list[str] | None,
     typer.Option(help="The nodes at which the plan's times hold, such as 'DSS-*'; repeatable."),
+]
+ColumnOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--column",
+        metavar="COLUMN=TITLE",
+        help="The table's title for a column, such as 'rate (kbit/s)=Downlink'; repeatable.",
+    ),
+]
+TwoWayOption = Annotated[
+    bool, typer.Option("--two-way", help="Each row of the table means both directions.")
+]
+ReverseRateOption = Annotated[
+    str | None,
+    typer.Option(help="The rate of a two-way row's other direction, or of a schedule's uplinks."),
 ]
 DelayOption = Annotated[
     str | None, typer.Option(help="The one-way delay of contacts that state none, such as 5ms.")

@@ -64,7 +64,7 @@ def get_field_schemas(struct_type: type[msgspec.Struct]) -> dict[str, FieldSchem
 
 def read_text(path: Path) -> str:
     if path.suffix.lower() in (".xlsx", ".xls", ".ods"):
-        raise InputError(f"{path}: workbooks are not supported; save the sheet as UTF-8 CSV")
+        raise InputError(f"{path}: only a table can be a workbook, of the type .xlsx")
     try:
         text = path.read_text(encoding="utf-8-sig")
     except OSError as error:
@@ -76,8 +76,8 @@ def read_text(path: Path) -> str:
         raise InputError(f"{str(path)!r}: {error}") from error
     if re.match(r"\s*<[?!\w]", text) and text.rstrip().endswith(">"):
         raise InputError(
-            f"{path}:1: XML files, such as CCSDS simple schedules, are not supported; "
-            "export the rows as UTF-8 CSV"
+            f"{path}:1: the only XML format is the CCSDS simple schedule; "
+            "give such a plan the extension .xml, or the format ssf"
         )
     return text
 

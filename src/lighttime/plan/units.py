@@ -11,6 +11,7 @@ from typing import Final
 from lighttime.plan.constants import DAY, HOUR, MILLISECOND, MINUTE, SECOND, UNLIMITED
 from lighttime.plan.errors import InputError
 
+SOL: Final = 88_775_244 * MILLISECOND  # the mean solar day of Mars
 DURATION_UNITS: Final = {
     name: scale
     for names, scale in [
@@ -21,6 +22,7 @@ DURATION_UNITS: Final = {
         ("m min mins minute minutes", MINUTE),
         ("h hr hrs hour hours", HOUR),
         ("d day days", DAY),
+        ("sol sols", SOL),
         ("w week weeks", 7 * DAY),
     ]
     for name in names.split()

@@ -53,9 +53,7 @@ def load_planned_contacts(
     if not path.is_dir() and path.suffix.lower() != ".toml":
         return load_plan_file(path, options)
     if options != NO_OPTIONS:
-        raise InputError(
-            f"{path}: a scenario takes `format`, `rate`, `delay` and `time_reference` under [files]"
-        )
+        raise InputError(f"{path}: a scenario takes the options of its plan files under [files]")
     scenario = load_scenario(path)
     plan = scenario.plan
     epoch = plan.start_unix_time if plan.has_epoch else None

@@ -157,8 +157,16 @@ class _ScenarioLoader:
         """Read a plan file. `files.format` covers those with the planned contacts' extension."""
         files = self.table.files
         has_format = path.suffix.lower() == Path(files.planned_contacts).suffix.lower()
-        format_name = files.format if has_format else None
-        return read_contacts(path, PlanOptions(format_name, files.rate, files.delay))
+        options = self._get_plan_options()._replace(
+            format=files.format if has_format else None,
+            is_main_plan=path == self._resolve_path(files.planned_contacts),
+        )
+        return read_contacts(path, options)
+
+    def _get_plan_options(self) -> PlanOptions:
+        files = self.table.files
+        layout = (*files.columns.items(),), files.two_way, files.reverse_rate
+        return PlanOptions(None, files.rate, files.delay, (), *layout, is_main_plan=False)
 
     def _read_entries(
         self, key: str, struct_type: type[StructT], file_name: str | None = None
@@ -475,7 +483,7 @@ class _ScenarioLoader:
             revisions=revisions,
             backlog_lines=backlog_lines,
             time_reference=() if reference is None else tuple(reference.nonzero()[0].tolist()),
-            plan_options=PlanOptions(None, files.rate, files.delay),
+            plan_options=self._get_plan_options(),
             first_day=self.first_day,
         )
         scenario = reduce_to_usable_time(scenario, self.table.acquisition_time)

@@ -39,6 +39,9 @@ class FilesTable(msgspec.Struct):
     format: str | None = None
     rate: Rate | None = None
     delay: PlanTime | None = None
+    columns: dict[str, str] = {}
+    two_way: bool = False
+    reverse_rate: Rate | None = None
     time_reference: list[NodeReference] | NodeReference | None = None
     actual_coverage: Literal["complete", "listed_links"] | None = None
 

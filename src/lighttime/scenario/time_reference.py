@@ -135,7 +135,7 @@ def _check_two_way_passes(contacts: ContactList, reference: NodeMask | None) -> 
         )
         raise InputError(
             f"{contacts.locate_row(row)}: the light time is "
-            f"{describe_duration(contacts.delay.item(row))}, and the report does not say whether "
+            f"{describe_duration(contacts.delay.item(row))}, and the file does not say whether "
             f"its times hold at {first!r} or at {second!r}; {_ADVICE}"
         )
 

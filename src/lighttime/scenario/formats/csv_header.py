@@ -34,7 +34,7 @@ _TIME_FORMAT: Final = re.compile(
     r"(yyyy[-/](ddd|doy|mm[-/]dd)[-t ]|d+[t: ])?h+:mm:ss(\.[sf]+)?z?|yyyy[-/](ddd|doy|mm[-/]dd)",
     re.IGNORECASE,
 )
-_UNSUPPORTED_UNITS: Final = ("local", "tai", "tdb", "gps", "sol", "sols", "kb", "mb", "gb", "bits")
+_UNSUPPORTED_UNITS: Final = ("local", "tai", "tdb", "gps", "kb", "mb", "gb", "bits")
 _WORD: Final = re.compile(r"[^\s_,()\[\]]+")
 _MAX_HEADER_LINE: Final = 100
 
@@ -42,6 +42,7 @@ _MAX_HEADER_LINE: Final = 100
 class Field(NamedTuple):
     pattern: str  # matches a lowercase title without punctuation
     kind: Kind
+    is_mapped: bool = False  # whether the user has named the title
 
 
 # The columns that complete a time of day.
@@ -129,7 +130,8 @@ def _parse_titles(titles: list[str], fields: dict[str, Field]) -> list[tuple[str
             continue
         kind = fields[meaning].kind
         scale = get_scale(kind, unit)
-        if scale or (kind != "range" and (not unit or _is_unscaled(kind, unit))):
+        needs_unit = kind == "range" and not fields[meaning].is_mapped
+        if scale or (not needs_unit and (not unit or _is_unscaled(kind, unit))):
             columns.append((meaning, Column(position, full_title, kind, unit, scale)))
             if title == full_title:
                 plain_meanings.add(meaning)
@@ -143,6 +145,14 @@ def _parse_titles(titles: list[str], fields: dict[str, Field]) -> list[tuple[str
 
 def _is_unscaled(kind: Kind, unit: str) -> bool:
     return kind not in ("label", "text") and bool(_UNSCALED_UNIT.fullmatch(unit))
+
+
+def split_unit(title: str, kind: Kind) -> tuple[str, str]:
+    """Return `title` without its last word, and that word, if it is a unit of `kind`."""
+    *words, unit = _WORD.findall(_TIME_FORMAT.sub("UTC", remove_reference_term(title))) or [""]
+    if words and (get_scale(kind, unit) or _is_unscaled(kind, unit)):
+        return " ".join(word for word in words if word not in ("in", "UTC")), unit
+    return remove_reference_term(title), ""
 
 
 def _check_ignored_title(title: str, columns: dict[str, Column], fields: dict[str, Field]) -> None:

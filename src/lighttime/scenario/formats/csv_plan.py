@@ -9,11 +9,13 @@ import polars as pl
 
 from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
 from lighttime.plan.csv_text import escape_formula
+from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import UNSTATED, IntArray
 from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE, ContactList
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.access_report import remove_stk_path
+from lighttime.scenario.formats.column_mapping import MappedFields
 from lighttime.scenario.formats.csv_columns import assign_other_columns
 from lighttime.scenario.formats.csv_header import (
     DATE_FIELDS,
@@ -60,6 +62,8 @@ _FIELDS: Final = {
     "acquisition_time": Field(r"(acquisition|acq)(time|duration|delay)?", "duration"),
     **DATE_FIELDS,
 }
+_TWO_WAY_FIELDS: Final = {"reverse_rate": Field(r"reverse(data|bit)?rate", "rate")}
+_COLUMNS_OPTION: Final = "--column, or `columns` under [files] in a scenario"
 _END_MEANINGS: Final = ("end_delay", "end_range")
 _ERROR_RATE_TITLE: Final = re.compile(r"loss(?!.*db)|error.?rate|\b[bf]er\b|^per\b", re.IGNORECASE)
 _DIRECTIONAL_RATE_TITLE: Final = re.compile(
@@ -67,20 +71,49 @@ _DIRECTIONAL_RATE_TITLE: Final = re.compile(
 )
 
 
-def _find_contact_header(path: str, text: str) -> Header:
+def _has_ccsds_titles(header: Header) -> bool:
+    return re.sub(r"[\W_]", "", "".join(header.titles[:7]).lower()) == _CCSDS_LETTERS
+
+
+def _find_mapped_header(path: str, text: str, options: PlanOptions) -> Header:
+    """Return the complete header, with the titles of `options.columns` if the file has them."""
+    fields = _FIELDS | (_TWO_WAY_FIELDS if options.two_way else {})
+    if options.columns:
+        mapped = MappedFields(options.columns, fields)
+        header = find_header(path, text, mapped.fields, 4) or find_header(
+            path, text, mapped.fields, 2
+        )
+        missing_titles = mapped.list_missing_titles(header)
+        if header and not missing_titles:
+            mapped.assign_units(path, header)
+            return assign_other_columns(path, text, header, mapped.fields, CONTACT_STATUSES)
+        if options.is_main_plan:
+            raise InputError(
+                *(
+                    f"{path}:{header.line if header else 1}: columns: "
+                    + describe_unknown_name("title", title, header.titles if header else ())
+                    for title in missing_titles or [title for _, title in options.columns]
+                )
+            )
+    header = _find_contact_header(path, text, fields)
+    return assign_other_columns(path, text, header, fields, CONTACT_STATUSES)
+
+
+def _find_contact_header(path: str, text: str, fields: dict[str, Field]) -> Header:
     """Find the header below any title rows. A file without one must have the CCSDS columns."""
-    header = find_header(path, text, _FIELDS, min_title_count=4)
+    header = find_header(path, text, fields, min_title_count=4)
     if header is None:
         if re.match(r"([^,\n]+,){2}( *-?[\d.]+ *,){4}[^,\n]+(,[^,\n]*)?(\n|$)", text):
             return build_header(path, 0, ",", list(CCSDS_HEADER), _FIELDS)
-        header = find_header(path, text, _FIELDS, min_title_count=2)
+        header = find_header(path, text, fields, min_title_count=2)
     if header is None:
         raise InputError(
             f"{path}:1: no header row such as {','.join(CCSDS_HEADER[:7])}; "
+            f"map other titles with {_COLUMNS_OPTION}; "
             f"if the file is not CSV, give {describe_option('format')}"
         )
     titles = header.titles
-    if re.sub(r"[\W_]", "", "".join(titles[:7]).lower()) != _CCSDS_LETTERS:
+    if not _has_ccsds_titles(header):
         return header
     # The CCSDS layout defines "BPS", and the meaning of an eighth column.
     if not any(titles[7:]):
@@ -114,11 +147,14 @@ def _check_header(path: str, header: Header, defaults: dict[str, str]) -> list[s
     ]
     notes = [
         f"the column {title!r} is ignored: a row is one direction, from its source to its "
-        "destination, so a two-way pass needs two rows"
-        for title in filter(_DIRECTIONAL_RATE_TITLE.search, header.titles)
+        f"destination, unless you give {describe_option('two_way')}, and map `reverse rate`"
+        for position in header.other_cells
+        if _DIRECTIONAL_RATE_TITLE.search(title := header.titles[position])
     ]
     if "rate" not in meanings:
         problems += notes
+    if problems:
+        problems.append(f"to use a column with another title, give {_COLUMNS_OPTION}")
     if problems:
         raise InputError(*(f"{path}:{header.line}: {problem}" for problem in problems))
     notes += [
@@ -158,10 +194,23 @@ def _parse_end_delays(table: CsvTable, delay: IntArray) -> IntArray | None:
     return None
 
 
+def _add_reverse_rows(contacts: ContactList, rates: IntArray) -> ContactList:
+    """Follow each row by its other direction. A rate of 0 omits a direction."""
+    both = contacts.select_rows(np.arange(len(rates)).repeat(2))
+    both.source[1::2], both.destination[1::2] = contacts.destination, contacts.source
+    both.rate[1::2] = rates
+    is_kept = both.rate != 0
+    is_kept[::2] |= rates == 0  # such a row is refused later
+    skipped_links = [*contacts.skipped_links]
+    skipped_links += [(peer, node, link_type) for node, peer, link_type in contacts.skipped_links]
+    return replace(both.select_rows(is_kept), has_two_way_passes=True, skipped_links=skipped_links)
+
+
 def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
-    header = assign_other_columns(
-        path, text, _find_contact_header(path, text), _FIELDS, CONTACT_STATUSES
-    )
+    if options.reverse_rate is not None and not options.two_way and options.is_main_plan:
+        raise InputError(f"{path}: `reverse_rate` needs {describe_option('two_way')}")
+    header = _find_mapped_header(path, text, options)
+    is_two_way = options.two_way and (options.is_main_plan or not _has_ccsds_titles(header))
     columns = header.columns
     has_range = "range" in columns and "delay" not in columns
     if not has_range:
@@ -174,6 +223,8 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
         defaults["rate"] = f"{options.rate} bit/s"
     if options.delay is not None:
         defaults["delay"] = f"{options.delay} ns"
+    if "reverse_rate" in columns or (is_two_way and options.reverse_rate is not None):
+        defaults["reverse_rate"] = f"{options.reverse_rate or 0} bit/s"
     warnings = _check_header(path, header, defaults)
     table = CsvTable(path, text, header, defaults, CONTACT_STATUSES)
     table.reject_empty_cells("source", "destination")
@@ -224,9 +275,13 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
             for source, destination, link_type in skipped_links.iter_rows()
         ],
     )
+    rates = (
+        table.parse_column("reverse_rate", "rate") if "reverse_rate" in defaults else contacts.rate
+    )
     if problems := table.list_problems():
         contacts = replace(contacts.select_rows(table.is_valid), problems=problems)
-    return times.anchor_times(contacts)
+    contacts = times.anchor_times(contacts)
+    return _add_reverse_rows(contacts, rates[table.is_valid]) if is_two_way else contacts
 
 
 def _format_seconds(values: IntArray) -> pl.Series:

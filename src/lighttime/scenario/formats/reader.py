@@ -7,7 +7,6 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
-from lighttime.plan.document import read_text
 from lighttime.plan.errors import InputError
 from lighttime.scenario.contact_list import ContactList
 from lighttime.scenario.formats.access_report import parse_access_report
@@ -18,7 +17,9 @@ from lighttime.scenario.formats.hdtn import parse_hdtn
 from lighttime.scenario.formats.ion import detect_dialect, parse_ion
 from lighttime.scenario.formats.options import PlanOptions
 from lighttime.scenario.formats.reference_statements import find_text_statements
+from lighttime.scenario.formats.simple_schedule import read_simple_schedule
 from lighttime.scenario.formats.simulator_json import parse_pons, parse_tvg
+from lighttime.scenario.formats.workbook import is_workbook, read_table_text
 
 FORMATS_BY_EXTENSION: Final = {
     "csv": "csv",
@@ -57,7 +58,7 @@ def get_format_name(path: Path) -> str | None:
 
 def _check_format_name(name: str) -> str:
     if name.lower() not in _PARSERS:
-        raise InputError(f"unknown format {name!r}; expected one of {', '.join(_PARSERS)}")
+        raise InputError(f"unknown format {name!r}; expected one of {', '.join(_PARSERS)}, ssf")
     return name.lower()
 
 
@@ -71,6 +72,8 @@ def _select_parser(path: Path, text: str, options: PlanOptions) -> _Parser:
     format_name = get_format_name(path)
     if options.format is not None:
         format_name = _check_format_name(options.format)
+    elif is_workbook(path):
+        format_name = "csv"
     elif format_name == "hdtn":
         format_name = _match_content(text, _JSON_PATTERNS, "hdtn")
     elif format_name is None:
@@ -80,10 +83,20 @@ def _select_parser(path: Path, text: str, options: PlanOptions) -> _Parser:
     return _PARSERS[format_name]
 
 
+def _check_table_options(path: Path, options: PlanOptions) -> None:
+    for name in "columns", "two_way", "reverse_rate":
+        if options.is_main_plan and getattr(options, name):
+            raise InputError(f"{path}: `{name}` applies only to CSV files and workbooks")
+
+
 def read_contacts(path: Path, options: PlanOptions) -> ContactList:
     """Read the plan at `path` in the format of `options`, of its extension or of its content."""
-    text = read_text(path).replace("\N{NO-BREAK SPACE}", " ")
-    parse = _select_parser(path, text, options)
+    if (options.format or path.suffix).lower() in ("ssf", ".xml"):
+        _check_table_options(path, options._replace(reverse_rate=None))
+        return read_simple_schedule(path, options)
+    text = read_table_text(path).replace("\N{NO-BREAK SPACE}", " ")
+    if (parse := _select_parser(path, text, options)) is not parse_csv:
+        _check_table_options(path, options)
     contacts = parse(str(path), text, options)
     if parse is parse_csv:  # which separates its titles and comments from names in its cells
         return contacts

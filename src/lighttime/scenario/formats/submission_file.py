@@ -10,12 +10,12 @@ from typing import Final
 import polars as pl
 import polars.selectors as selectors
 
-from lighttime.plan.document import read_text
 from lighttime.plan.errors import InputError
 from lighttime.scenario.formats.csv_columns import assign_other_columns
 from lighttime.scenario.formats.csv_header import DATE_FIELDS, Field, find_header
 from lighttime.scenario.formats.csv_status import PRODUCT_STATUSES
 from lighttime.scenario.formats.csv_table import CsvTable
+from lighttime.scenario.formats.workbook import read_table_text
 from lighttime.scenario.nodes import DEFAULT_SERVICE
 
 SUBMISSION_TITLES: Final = ("time", "source", "destination", "size", "priority", "lifetime", "flow")
@@ -108,7 +108,9 @@ def _read_table(
     defaults: dict[str, str],
 ) -> CsvTable:
     is_parquet = path.suffix.lower() in (".parquet", ".pq")
-    text, placeholder_positions = _convert_parquet(path) if is_parquet else (read_text(path), [])
+    text, placeholder_positions = (
+        _convert_parquet(path) if is_parquet else (read_table_text(path), [])
+    )
     header = find_header(str(path), text, fields, min_title_count=3)
     if header is None:
         raise InputError(f"{path}:1: no header row such as {','.join(titles)}")

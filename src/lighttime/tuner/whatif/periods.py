@@ -5,12 +5,11 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from lighttime.analysis.formatting import format_time
-from lighttime.plan.constants import DAY, HOUR, MILLISECOND
+from lighttime.plan.constants import DAY, HOUR
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray, Plan
-from lighttime.plan.units import describe_duration, parse_duration
+from lighttime.plan.units import SOL, describe_duration, parse_duration
 
-SOL: Final = 88_775_244 * MILLISECOND
 MAX_PERIOD_COUNT: Final = 4000
 _NAMED_PERIODS: Final = {"hour": HOUR, "day": DAY, "sol": SOL}
 

@@ -1,0 +1,75 @@
+"""Titles of a table that the user has assigned to its fields."""
+
+import re
+import unicodedata
+from typing import Final
+
+from lighttime.plan.document import describe_unknown_name
+from lighttime.plan.errors import InputError
+from lighttime.scenario.formats.csv_header import (
+    QUANTITY_KINDS,
+    Field,
+    Header,
+    find_meaning,
+    get_scale,
+    split_unit,
+)
+from lighttime.scenario.formats.options import ColumnMapping, describe_option
+from lighttime.scenario.formats.reference_statements import remove_reference_term
+
+_STATUS_FIELDS: Final = {"status": Field("status", "status")}
+
+
+class MappedFields:
+    """`fields` match only the file's title for each meaning of `mapping`."""
+
+    def __init__(self, mapping: ColumnMapping, fields: dict[str, Field]) -> None:
+        known_fields = fields | _STATUS_FIELDS
+        self._titles: dict[str, str] = {}
+        self._units: dict[str, str] = {}
+        self.fields: dict[str, Field] = {}
+        for key, title in mapping:
+            meaning = find_meaning(key, known_fields) or next(
+                (
+                    meaning
+                    for meaning, field in known_fields.items()
+                    if find_meaning(split_unit(key, field.kind)[0], known_fields) == meaning
+                ),
+                None,
+            )
+            if meaning is None:
+                raise InputError(f"columns: {describe_unknown_name('column', key, known_fields)}")
+            if remove_reference_term(key) != key:
+                raise InputError(f"columns: {key!r}: give {describe_option('time_reference')}")
+            if meaning in self._titles or title in self._titles.values():
+                raise InputError(f"columns: {key} = {title!r} repeats a column or a title")
+            kind, self._titles[meaning] = known_fields[meaning].kind, title
+            if unit := split_unit(key, kind)[1]:
+                self._units[meaning] = unit
+            name, title_unit = split_unit(title, kind)
+            has_remark = not (unit or title_unit) and re.search(r"[(\[]\s*\w", name)
+            if has_remark and kind in (*QUANTITY_KINDS, "date"):
+                raise InputError(
+                    f"columns: the unit of {title!r} is unknown; if it is none, state one in "
+                    f"the key, as in '{key} (UTC)' or '{key} (s)'"
+                )
+            letters = re.sub(r"[\W_]", "", unicodedata.normalize("NFKC", name).lower())
+            self.fields[meaning] = Field(letters, kind, is_mapped=True)
+        self.fields |= {key: field for key, field in fields.items() if key not in self.fields}
+
+    def list_missing_titles(self, header: Header | None) -> list[str]:
+        columns = header.columns if header else {}
+        return [title for meaning, title in self._titles.items() if meaning not in columns]
+
+    def assign_units(self, path: str, header: Header) -> None:
+        """An unknown title may hide a unit, so its bare numbers are never taken for seconds."""
+        for meaning in self._titles:
+            column, unit = header.columns[meaning], self._units.get(meaning)
+            scale = get_scale(column.kind, unit) if unit else None
+            if unit and column.unit and column.scale not in (None, scale):
+                raise InputError(
+                    f"{path}:{header.line}: the column {column.title!r} is in {column.unit}, "
+                    f"but `columns` states {unit}"
+                )
+            if unit or (not column.unit and column.kind != "probability"):
+                header.columns[meaning] = column._replace(unit=unit or "", scale=scale)
