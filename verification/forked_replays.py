@@ -7,7 +7,7 @@ import argparse
 import sys
 import tempfile
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import replace
 from pathlib import Path
 from random import Random
@@ -162,9 +162,11 @@ def main():
     options = parser.parse_args()
     totals, seeds = Counter(), range(options.first_seed, options.first_seed + options.count)
     with ProcessPoolExecutor(options.jobs) as executor:
-        for counts, problems in executor.map(_compare_with_some_shards, seeds):
+        futures = {executor.submit(_compare_with_some_shards, seed): seed for seed in seeds}
+        for future in as_completed(futures):
+            counts, problems = future.result()
             totals.update(counts, wrong=len(problems))
-            print(*(f"{problem}\n" for problem in problems), sep="", end="", flush=True)
+            print(f"seed {futures[future]}: {dict(counts)}", *problems, sep="\n", flush=True)
     print(dict(totals))
     return totals["wrong"] > 0
 

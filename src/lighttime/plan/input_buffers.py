@@ -26,25 +26,25 @@ def find_buffered_links(plan: Plan) -> NDArray[np.bool_]:
 
 def assign_input_buffers(plan: Plan, nodes: list[Node]) -> list[Node]:
     """Return `nodes` with one buffer for each inbound link of `find_buffered_links`."""
-    is_buffered = find_buffered_links(plan)
-    senders: list[list[int]] = [[] for _ in nodes]
-    for link in np.flatnonzero(is_buffered).tolist():
-        senders[plan.link_destination[link]].append(plan.link_source.item(link))
+    is_buffered, receivers = find_buffered_links(plan), plan.link_destination
+    counts = np.bincount(receivers[is_buffered], minlength=len(nodes)).tolist()
+    unbuffered_peers: list[list[int]] = [[] for _ in nodes]
+    hops = receivers * len(nodes) + plan.link_source
+    for hop in np.setdiff1d(hops, hops[is_buffered]).tolist():
+        unbuffered_peers[hop // len(nodes)].append(hop % len(nodes))
     assigned = []
-    for node, peers in zip(nodes, senders, strict=True):
-        count = len(peers)
+    for node, count, peers in zip(nodes, counts, unbuffered_peers, strict=True):
         size = min(MAX_BUFFER_SIZE, node.storage_bytes // BUDGET_DIVISOR // max(1, count))
         if size < MIN_BUFFER_SIZE or not count:
-            size = count = 0
+            size, count, peers = 0, 0, []
         assigned.append(
             structs.replace(
-                node, input_buffer_size=size, input_buffer_count=count, buffered_peers=(*peers,)
+                node, input_buffer_size=size, input_buffer_count=count, unbuffered_peers=(*peers,)
             )
         )
     return assigned
 
 
 def get_input_buffer_size(receiver: Node, sender: int) -> int:
-    """Return 0 for a link that became short during the run, for which no storage is reserved."""
-    peers = receiver.buffered_peers
-    return receiver.input_buffer_size if peers is None or sender in peers else 0
+    """Return 0 for a link that a branch has made short, because it has no reserved storage."""
+    return 0 if sender in receiver.unbuffered_peers else receiver.input_buffer_size

@@ -33,8 +33,7 @@ class Node(msgspec.Struct, frozen=True):
     input_buffer_count: int = 0
     receivers_per_antenna: int = 1  # the neighbors that an antenna serves; it transmits to one
     site: str | None = None  # shared by the nodes that have the same outages; None is `name`
-    # The senders that have an input buffer. None up to release 0.4.0: all with a short delay.
-    buffered_peers: tuple[int, ...] | None = None
+    unbuffered_peers: tuple[int, ...] = ()  # the senders for which no input buffer is reserved
 
     @property
     def bundle_capacity(self) -> int:

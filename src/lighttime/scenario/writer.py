@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from itertools import compress
+from functools import cache
 from pathlib import Path
 from typing import Any, Final
 
@@ -107,10 +108,15 @@ def _build_fault_tables(scenario: Scenario) -> list[schema.FaultTable]:
     ]
 
 
+@cache
+def _list_fields(table_type: type[msgspec.Struct]) -> tuple[msgspec.structs.FieldInfo, ...]:
+    return msgspec.structs.fields(table_type)
+
+
 def _build_json_object(table: msgspec.Struct) -> dict[str, Any]:
     """Return `table` with CCSDS key names and times in seconds, less unused extensions."""
     entry = {}
-    for field in msgspec.structs.fields(table):
+    for field in _list_fields(type(table)):
         value = getattr(table, field.name)
         if value == field.default and field.name != "start":
             continue
