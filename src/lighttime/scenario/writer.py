@@ -6,8 +6,8 @@ import json
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
-from itertools import compress
 from functools import cache
+from itertools import compress
 from pathlib import Path
 from typing import Any, Final
 
