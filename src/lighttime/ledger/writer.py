@@ -1,6 +1,9 @@
 """In-memory buffer of a node's event records."""
 
+from typing import Final
+
 from librt.strings import BytesWriter, write_i64_le
+from mypy_extensions import i64
 
 from lighttime.ledger.schema import (
     ACCEPT,
@@ -27,6 +30,8 @@ from lighttime.ledger.schema import (
     TIMEOUT,
     TRANSMIT,
 )
+
+_MAX_REUSED_SIZE: Final = 1 << 20  # a larger buffer is freed when its rows are taken
 
 
 class LedgerWriter:
@@ -80,12 +85,19 @@ class LedgerWriter:
 
     def take_rows(self, row_count: int) -> bytes:
         """Remove and return the oldest `row_count` records."""
-        rows = self._buffer.getvalue()
-        size = row_count * ROW_BYTES
-        self._buffer = BytesWriter()
-        self._buffer.write(rows[size:])
+        buffer, remainder = self._buffer, BytesWriter()
+        size: i64 = row_count * ROW_BYTES
+        for index in range(size, len(buffer)):  # `getvalue` would copy all rows once more
+            remainder.append(buffer[index])
+        buffer.truncate(size)
+        rows = buffer.getvalue()
+        if size > _MAX_REUSED_SIZE:
+            self._buffer = remainder
+        else:
+            buffer.truncate(0)
+            buffer.write(remainder.getvalue())
         self.row_count -= row_count
-        return rows[:size]
+        return rows
 
     def record_acceptance(
         self,

@@ -3,7 +3,7 @@
 from typing import Final
 
 from lighttime.ledger.schema import STATE_QUEUED
-from lighttime.plan.constants import EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER
+from lighttime.plan.constants import ALL_LINK_TYPES, EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER
 from lighttime.plan.cursor import compute_volume
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
@@ -52,7 +52,9 @@ class Aggregator:
         self.by_deadline = by_deadline
         self._processing_round_trip: int = 2 * span.context.settings.processing_delay
         self._expired = _ExpiredRanges(span)
+        self._radios = [link.radio for link in span.transmitters]
         self.block_key = 0  # of the latest block
+        self.block_size = 0  # its encoded bytes
         self.block_deadline = NEVER  # for the arrival of that block at the neighbor
 
     def get_ready_time(self, transmitter: Transmitter) -> int:
@@ -68,9 +70,9 @@ class Aggregator:
             if self._is_ready(heap, priority, transmitter):
                 if not self.by_deadline:
                     return 0
-                found = self._find_next(heap)
-                if found is not None:
-                    assignment, head = found
+                head = self._find_next(heap)
+                if head is not None:
+                    assignment = heap.get_first_assignment()
                     timely = self._find_timely(assignment, head, transmitter)
                     key = min(key, assignment.get_key(timely or head))
         return key
@@ -81,9 +83,9 @@ class Aggregator:
         """Return the first range that `select_block` would take now, with its assignment."""
         for heap in self._hop.heaps:
             if self._is_ready(heap, priority, transmitter):
-                found = self._find_next(heap)
-                if found is not None:
-                    return found
+                head = self._find_next(heap)
+                if head is not None:
+                    return heap.get_first_assignment(), head
         return None
 
     def select_block(self, priority: int, transmitter: Transmitter) -> list[BundleRange]:
@@ -170,14 +172,18 @@ class Aggregator:
 
     def _list_usable_radios(self, heap: AssignmentHeap) -> list[Radio]:
         """Return the radios that `heap` permits. A failed link counts, or it gets no traffic."""
+        if heap.link_mask == ALL_LINK_TYPES:
+            return self._radios
         return [link.radio for link in self._span.transmitters if link.type_bit & heap.link_mask]
 
-    def _find_next(self, heap: AssignmentHeap) -> tuple[Assignment, BundleRange] | None:
-        """Return the most urgent range that is alive, and not known to lack credit."""
+    def _find_next(self, heap: AssignmentHeap) -> BundleRange | None:
+        """Return the most urgent range that is alive, and not known to lack credit.
+
+        Its assignment is then the first of `heap`.
+        """
         now = self._context.now
         radios = self._list_usable_radios(heap)
-        while (found := heap.find_next(now, radios)) is not None:
-            assignment, bundle_range = found
+        while (bundle_range := heap.find_next(now, radios)) is not None:
             holding = bundle_range.holding
             if bundle_range.expiry < now:
                 expired_count = holding.find_first_alive(now) - bundle_range.first
@@ -186,10 +192,10 @@ class Aggregator:
                 bundle_range.move_to(self._expired)
                 self._context.advance_timer(holding, now)
             elif self._back_pressure.is_full(holding) and not self._count_sendable(bundle_range):
-                self._back_pressure.block_assignment(assignment, bundle_range)
+                self._back_pressure.block_assignment(heap.get_first_assignment(), bundle_range)
             else:
                 break
-        return found
+        return bundle_range
 
     def _find_timely(
         self, assignment: Assignment, head: BundleRange, transmitter: Transmitter
@@ -226,8 +232,8 @@ class Aggregator:
         selected_size = 0
         remaining_charge = credit.max_block_charge
         selected: list[BundleRange] = []
-        while (found := self._find_next(heap)) is not None and (selected or not self._expired.size):
-            assignment, head = found
+        while (head := self._find_next(heap)) is not None and (selected or not self._expired.size):
+            assignment = heap.get_first_assignment()
             bundle_range = self._find_timely(assignment, head, transmitter) or head
             holding, decision = bundle_range.holding, bundle_range.decision
             size = bundle_range.encoded_size
@@ -278,4 +284,5 @@ class Aggregator:
             remaining_charge -= charge
             if is_alone:
                 break
+        self.block_size = selected_size
         return selected

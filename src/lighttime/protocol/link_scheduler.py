@@ -265,7 +265,7 @@ class LinkScheduler:
         ranges = self._aggregator.select_block(priority, self._transmitter)
         if ranges:
             if not self._parallel:
-                now, size = self._context.now, sum([item.get_size() for item in ranges])
+                now, size = self._context.now, self._aggregator.block_size
                 self._hop.state.block_end = now + self._transmitter.compute_airtime(now, size)
             decision = ranges[0].decision
             needs_storage = not isinstance(decision, ClaimDecision) or decision.needs_storage

@@ -106,11 +106,18 @@ class AssignmentHeap(Scheduler):
         self.flush_time = NEVER  # when aggregation ends
         self.added_size = 0  # bytes since it was last empty
 
-    def find_next(self, now: int, radios: list[Radio]) -> tuple[Assignment, BundleRange] | None:
-        """Return the range with the least key. Assignments that have none leave the heap."""
+    def get_first_assignment(self) -> Assignment:
+        assignment = self.get_next_timer()
+        assert isinstance(assignment, Assignment)
+        return assignment
+
+    def find_next(self, now: int, radios: list[Radio]) -> BundleRange | None:
+        """Return the range with the least key, whose assignment is then the first.
+
+        Assignments that have no range leave the heap.
+        """
         while not self.is_empty():
-            assignment = self.get_next_timer()
-            assert isinstance(assignment, Assignment)
+            assignment = self.get_first_assignment()
             bundle_range = assignment.find_range(now, radios)
             if bundle_range is None:
                 assignment.cancel()
@@ -119,7 +126,7 @@ class AssignmentHeap(Scheduler):
             if key != assignment.deadline:
                 self.insert_timer(assignment, key, assignment.order)
             if self.get_next_timer() is assignment:
-                return assignment, bundle_range
+                return bundle_range
         return None
 
 
