@@ -10,6 +10,7 @@ from lighttime.plan.plugins import LOSS_MODELS
 from lighttime.protocol.ltp.layout import Burst, DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import GREEN_END_OF_BLOCK, Segment
 from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
+from lighttime.protocol.range_vectors import create_range
 from lighttime.protocol.ranges import find_present, measure_ranges
 from lighttime.scenario.change_types import Change
 from lighttime.scenario.changes import change_scenario
@@ -25,7 +26,7 @@ def find_lost_segments(burst_length, first=0, end=SEGMENT_COUNT):
     contact = ContactCursor(make_run_config([("a", "b", 0, 9000)], faults=[fault]).actual, 0)
     contact.seek(0)
     data_format = DataFormat(1, 1, REFERENCE_SEGMENT_SIZE, 0, False)
-    ranges = [0, SEGMENT_COUNT * REFERENCE_SEGMENT_SIZE]
+    ranges = create_range(0, SEGMENT_COUNT * REFERENCE_SEGMENT_SIZE)
     transmission = DataTransmission(data_format, 0, 0, Segment(GREEN_END_OF_BLOCK), ranges, False)
     burst = Burst(transmission, 0, contact.rate)
     lost = PoissonLoss(seed=1, link=0).find_lost_segments(contact, burst, first, end)

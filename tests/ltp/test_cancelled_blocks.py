@@ -8,7 +8,7 @@ def test_bundles_that_a_report_claimed_are_taken_when_the_sender_cancels():
     sender.get_extra_delay = lambda batch: None if has_offset(0)(batch) else 0
     sender.send_block(5, 2200)
     run_until(sender, 5)
-    assert receiver.list_segments(REPORT)[0].claims == [1000, 11_000]
+    assert list(receiver.list_segments(REPORT)[0].claims) == [1000, 11_000]
     assert receiver.deliveries == []
     (export,) = sender.span.exports.sessions.values()
     export.cancel_session(REASON_USER)

@@ -30,7 +30,7 @@ def test_intact_block_takes_one_report_and_leaves_no_timer():
     run_until(sender, 10)
     assert observer.result == "completed"
     (report,) = receiver.list_segments(REPORT)
-    assert (report.lower, report.upper, report.claims) == (0, 4500, [0, 4500])
+    assert (report.lower, report.upper, list(report.claims)) == (0, 4500, [0, 4500])
     assert [ack.serial for ack in sender.list_segments(REPORT_ACK)] == [report.serial]
     assert_no_state(sender, receiver)
     for engine in (sender, receiver):
@@ -45,7 +45,7 @@ def test_repair_has_only_the_gap_and_names_its_report():
     run_until(sender, 20)
     first, second = receiver.list_segments(REPORT)
     (repair,) = sender.list_segments(CHECKPOINT)
-    assert first.claims == [0, 2000, 3000, 4500]
+    assert list(first.claims) == [0, 2000, 3000, 4500]
     assert (repair.reply_serial, second.reply_serial) == (first.serial, repair.serial)
     assert sender.measure_sent_data() == 5500
     assert [indexes for _, _, indexes in receiver.deliveries] == [[0, 3]]

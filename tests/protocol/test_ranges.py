@@ -1,13 +1,16 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from librt.vecs import vec
+from mypy_extensions import i64
 
-from lighttime.protocol.ranges import (
-    add_range,
-    find_missing,
-    find_present,
-    measure_ranges,
-    merge_ranges,
+from lighttime.protocol.range_vectors import (
+    count_members,
+    covers_prefix,
+    intersect_range,
+    subtract_ranges,
+    unite_ranges,
 )
+from lighttime.protocol.ranges import add_range, find_missing, find_present, measure_ranges
 
 RANGES = st.tuples(st.integers(0, 40), st.integers(1, 8)).map(lambda r: (r[0], r[0] + r[1]))
 
@@ -32,13 +35,17 @@ def test_range_operations_match_sets(added, query):
     assert expand_ranges(find_missing(bounds, *query)) == set(range(*query)) - expected
 
 
-def list_bounds(members):
-    return sorted(members ^ {member + 1 for member in members})
+def create_vector(members):
+    return vec[i64](sorted(members ^ {member + 1 for member in members}))
 
 
 @settings(derandomize=True, max_examples=300)
-@given(st.sets(st.integers(0, 24)), st.sets(st.integers(0, 24)))
-def test_merge_gives_the_union_and_counts_the_intersection(first, second):
-    bounds = list_bounds(first)
-    assert merge_ranges(bounds, list_bounds(second)) == len(first & second)
-    assert bounds == list_bounds(first | second)
+@given(st.sets(st.integers(0, 24)), st.sets(st.integers(0, 24)), RANGES)
+def test_vector_operations_match_sets(first, second, query):
+    bounds, other, queried = create_vector(first), create_vector(second), set(range(*query))
+    assert unite_ranges(bounds, other) == create_vector(first | second)
+    assert intersect_range(bounds, *query) == create_vector(queried & first)
+    assert subtract_ranges(*query, bounds) == create_vector(queried - first)
+    assert count_members(bounds) == len(first)
+    assert covers_prefix(bounds, query[1]) == first.issuperset(range(query[1]))
+    assert (bounds, other) == (create_vector(first), create_vector(second))

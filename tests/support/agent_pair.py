@@ -15,6 +15,7 @@ from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.ltp.layout import DataTransmission
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
+from lighttime.protocol.range_vectors import NO_RANGES, create_range
 from tests.support.scenarios import both_ways, make_run_config
 
 SERVICE = 1
@@ -37,7 +38,8 @@ class _LosslessRadio(Radio):
         sent = burst.transmission
         self.busy_until = burst.get_start_time(burst.end)
         is_data = isinstance(sent, DataTransmission)
-        ranges = sent.find_data_ranges([burst.first, burst.end]) if is_data else []
+        segments = create_range(burst.first, burst.end)
+        ranges = sent.find_data_ranges(segments) if is_data else NO_RANGES
         tail = sent.tail if burst.end == sent.count else None
         charge = sent.data_format.charge if is_data else 0
         batch = Batch(sent.session, sent.priority, charge, ranges, tail)

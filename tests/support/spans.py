@@ -23,7 +23,7 @@ from lighttime.protocol.ltp.layout import DataTransmission
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.ranges import measure_ranges
+from lighttime.protocol.range_vectors import NO_RANGES, count_members, create_range
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.resolve import resolve_plan
 from tests.support.scenarios import both_ways, make_scenario, to_nanoseconds
@@ -59,9 +59,9 @@ class SegmentRadio(Radio):
     def _send_segment(self, burst, index):
         transmission = burst.transmission
         tail = transmission.tail if index == transmission.count - 1 else None
-        ranges, charge = [], 0
+        ranges, charge = NO_RANGES, 0
         if isinstance(transmission, DataTransmission):
-            ranges = transmission.find_data_ranges([index, index + 1])
+            ranges = transmission.find_data_ranges(create_range(index, index + 1))
             charge = transmission.data_format.charge if tail else transmission.plain_charge
         batch = Batch(transmission.session, transmission.priority, charge, ranges, tail)
         self._engine.carry_batch(batch, burst.get_start_time(index + 1) + self.schedule.delay)
@@ -122,7 +122,7 @@ class Engine:
         return [batch.tail for batch in self.sent if has_type(segment_type)(batch)]
 
     def measure_sent_data(self):
-        return sum(measure_ranges(batch.ranges) for batch in self.sent)
+        return sum(count_members(batch.ranges) for batch in self.sent)
 
     def carry_batch(self, batch, arrival):
         self.sent.append(batch)
@@ -156,9 +156,9 @@ class Engine:
                 self._reservations.add(event.reservation)
             case BundlesReceived():
                 self.deliveries.append(
-                    (self.context.now / SECOND, event.reservation.session, event.indexes)
+                    (self.context.now / SECOND, event.reservation.session, list(event.indexes))
                 )
-                size = measure_ranges(event.indexes) * event.block.entries[0].encoded_size
+                size = count_members(event.indexes) * event.block.entries[0].encoded_size
                 event.reservation.size -= size
             case ImportEnded():
                 self._reservations.remove(event.reservation)
@@ -169,7 +169,7 @@ def has_type(segment_type):
 
 
 def has_offset(offset):
-    return lambda batch: batch.ranges[:1] == [offset]
+    return lambda batch: list(batch.ranges[:1]) == [offset]
 
 
 def connect_engines(*settings, delay=1):

@@ -2,7 +2,8 @@
 
 from bisect import bisect_right
 
-from mypy_extensions import mypyc_attr
+from librt.vecs import vec
+from mypy_extensions import i64, mypyc_attr
 
 from lighttime.ledger.schema import CLIENT_STREAM
 from lighttime.protocol.bp.block import Block
@@ -48,7 +49,7 @@ class BlockLayout:
                 payload_start += measure_payloads(header, entry.first, entry.count)
         self.payload_size = payload_start
 
-    def map_ranges(self, block_ranges: list[int]) -> list[int]:
+    def map_ranges(self, block_ranges: vec[i64]) -> list[int]:
         """Return the ranges of real payload bytes that lie in `block_ranges`."""
         ranges: list[int] = []
         for index in range(0, len(block_ranges), 2):

@@ -16,11 +16,15 @@ from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import Burst, DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
-from lighttime.protocol.ranges import find_missing, find_present
+from lighttime.protocol.range_vectors import (
+    NO_RANGES,
+    create_range,
+    intersect_range,
+    subtract_ranges,
+)
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.run_config import RunConfig
 
-_NO_RANGES: Final[list[int]] = []
 # A batch that later segments can overtake is divided into at most this many frames. They are all
 # in flight together, so one per segment would take memory in proportion to the link's rate.
 MAX_OVERTAKEN_FRAMES: Final = 64
@@ -54,7 +58,7 @@ def _continues_block(burst: Burst, transmission: DataTransmission) -> bool:
 class _PlannedFrame:
     """The surviving segments of a frame: index ranges `segments`, or else all of `first:end`."""
 
-    def __init__(self, first: int, end: int, segments: list[int] | None, delay: int) -> None:
+    def __init__(self, first: int, end: int, segments: vec[i64], delay: int) -> None:
         self.first = first
         self.end = end
         self.segments = segments
@@ -66,15 +70,16 @@ class _PlannedFrame:
         first, end = max(first, self.first), min(end, self.end)
         if first >= end:
             return None
-        if self.segments is None:
-            return _PlannedFrame(first, end, None, self.delay)
-        return _plan_frame(find_present(self.segments, first, end), self.delay)
+        if not len(self.segments):
+            return _PlannedFrame(first, end, NO_RANGES, self.delay)
+        return _plan_frame(intersect_range(self.segments, first, end), self.delay)
 
 
-def _plan_frame(segments: list[int], delay: int) -> _PlannedFrame | None:
-    if not segments:
+def _plan_frame(segments: vec[i64], delay: int) -> _PlannedFrame | None:
+    if not len(segments):
         return None
-    return _PlannedFrame(segments[0], segments[-1], segments if len(segments) > 2 else None, delay)
+    first, end = segments[0], segments[-1]
+    return _PlannedFrame(first, end, segments if len(segments) > 2 else NO_RANGES, delay)
 
 
 class Channel(Radio):
@@ -174,9 +179,11 @@ class Channel(Radio):
                     continue
             lost = self._loss.find_lost_segments(actual, burst, index, end_index)
             if not lost:
-                self._add_frames(burst, _PlannedFrame(index, end_index, None, actual.delay))
-            elif survivors := _plan_frame(find_missing(lost, index, end_index), actual.delay):
-                self._add_frames(burst, survivors)
+                self._add_frames(burst, _PlannedFrame(index, end_index, NO_RANGES, actual.delay))
+            else:
+                segments = subtract_ranges(index, end_index, vec[i64](lost))
+                if survivors := _plan_frame(segments, actual.delay):
+                    self._add_frames(burst, survivors)
             index = end_index
 
     def _find_boundary(self, burst: Burst, index: int, burst_end: int) -> tuple[int, bool]:
@@ -275,19 +282,20 @@ class Channel(Radio):
         segments, delay = planned.segments, planned.delay
         size = transmission.get_size_before(planned.end)
         size -= transmission.get_size_before(planned.first)
-        if segments is not None:
-            for bound in range(1, len(segments) - 1, 2):
-                size -= transmission.get_size_before(segments[bound + 1])
-                size += transmission.get_size_before(segments[bound])
+        for bound in range(1, len(segments) - 1, 2):
+            size -= transmission.get_size_before(segments[bound + 1])
+            size += transmission.get_size_before(segments[bound])
         tail = transmission.tail if planned.end == transmission.count else None
         end = burst.get_start_time(planned.end)
         # After a preemption the last surviving segment, which is plain data, may lie in the past.
         time = max(end + delay + self._processing_delay, earliest)
-        ranges, charge = _NO_RANGES, 0
+        ranges, charge = NO_RANGES, 0
         if isinstance(transmission, DataTransmission):
             ranges = transmission.ranges
             if size < transmission.size:
-                ranges = transmission.find_data_ranges(segments or [planned.first, planned.end])
+                if not len(segments):
+                    segments = create_range(planned.first, planned.end)
+                ranges = transmission.find_data_ranges(segments)
             charge = transmission.plain_charge
             if tail is not None:
                 charge = transmission.data_format.charge

@@ -32,39 +32,6 @@ def add_range(bounds: list[int], start: int, end: int) -> None:
         bounds[left:right] = inserted
 
 
-def merge_ranges(bounds: list[int], other: list[int]) -> int:
-    """Add the ranges `other` to `bounds` in one pass; return how many integers both had."""
-    if not other or not bounds or other[0] > bounds[-1]:
-        bounds += other
-        return 0
-    left: i64 = count_up_to(bounds, other[0] - 1) & ~1
-    right: i64 = count_up_to(bounds, other[-1]) + 1 & ~1
-    merged: list[int] = []
-    index = left
-    other_index: i64 = 0
-    common_count = merged_start = merged_end = 0
-    while index < right or other_index < len(other):
-        if other_index == len(other) or (index < right and bounds[index] < other[other_index]):
-            start, end = bounds[index], bounds[index + 1]
-            index += 2
-        else:
-            start, end = other[other_index], other[other_index + 1]
-            other_index += 2
-        if merged_start == merged_end:
-            merged_start, merged_end = start, end
-        elif start > merged_end:
-            merged.append(merged_start)
-            merged.append(merged_end)
-            merged_start, merged_end = start, end
-        else:
-            common_count += min(end, merged_end) - start
-            merged_end = max(end, merged_end)
-    merged.append(merged_start)
-    merged.append(merged_end)
-    bounds[left:right] = merged
-    return common_count
-
-
 def _clip_ranges(bounds: list[int], start: int, end: int, parity: int) -> list[int]:
     left = count_up_to(bounds, start)
     right = count_up_to(bounds, end - 1)
@@ -84,11 +51,6 @@ def find_present(bounds: list[int], start: int, end: int) -> list[int]:
 def find_missing(bounds: list[int], start: int, end: int) -> list[int]:
     """Return the parts of the non-empty range `start:end` that are not in `bounds`."""
     return _clip_ranges(bounds, start, end, 0)
-
-
-def covers_prefix(bounds: list[int], end: int) -> bool:
-    """Return whether `bounds` contains all of `0:end`."""
-    return len(bounds) > 0 and bounds[0] == 0 and bounds[1] >= end
 
 
 def measure_ranges(bounds: list[int]) -> int:

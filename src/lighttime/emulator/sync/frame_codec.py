@@ -3,8 +3,10 @@
 A sequence starts with its length, and an optional part with a byte that is 1 if it is present.
 """
 
+from librt import vecs
 from librt.strings import BytesWriter, read_i32_le, read_i64_le, write_i32_le, write_i64_le
-from mypy_extensions import i64, mypyc_attr
+from librt.vecs import vec
+from mypy_extensions import i32, i64, mypyc_attr
 
 from lighttime.emulator.frame import Frame, PayloadPieces
 from lighttime.protocol.bp.block import Block, Entry, SignalBundle
@@ -23,7 +25,7 @@ def write_frame(writer: BytesWriter, frame: Frame) -> None:
     write_i64_le(writer, batch.session)
     writer.append(batch.priority)
     write_i64_le(writer, batch.charge)
-    _write_ranges(writer, batch.ranges)
+    _write_vector(writer, batch.ranges)
     writer.append(batch.tail is not None)
     if batch.tail is not None:
         _write_segment(writer, batch.tail)
@@ -50,9 +52,9 @@ def _write_segment(writer: BytesWriter, segment: Segment) -> None:
         _write_block(writer, segment.block)
     write_i64_le(writer, segment.lower)
     write_i64_le(writer, segment.upper)
-    writer.append(segment.claims is not None)
-    if segment.claims is not None:
-        _write_ranges(writer, segment.claims)
+    writer.append(len(segment.claims) > 0)
+    if len(segment.claims):
+        _write_vector(writer, segment.claims)
     write_i64_le(writer, segment.departure)
     write_i64_le(writer, segment.excess_delay)
     write_i64_le(writer, segment.echo)
@@ -105,7 +107,11 @@ def _write_pieces(writer: BytesWriter, pieces: PayloadPieces) -> None:
 
 
 def _write_ranges(writer: BytesWriter, bounds: list[int]) -> None:
-    write_i32_le(writer, len(bounds))
+    _write_vector(writer, vec[i64](bounds))
+
+
+def _write_vector(writer: BytesWriter, bounds: vec[i64]) -> None:
+    write_i32_le(writer, i32(len(bounds)))
     for bound in bounds:
         write_i64_le(writer, bound)
 
@@ -136,7 +142,7 @@ class FrameReader:
                 self._read_i64(),
                 self._read_byte(),
                 self._read_i64(),
-                self._read_ranges(),
+                self._read_vector(),
                 self._read_segment() if self._read_byte() else None,
             ),
             self._read_pieces() if self._read_byte() else None,
@@ -156,7 +162,8 @@ class FrameReader:
             segment.block = self._read_block() if self._read_byte() else None
             segment.lower = self._read_i64()
             segment.upper = self._read_i64()
-            segment.claims = self._read_ranges() if self._read_byte() else None
+            if self._read_byte():
+                segment.claims = self._read_vector()
             segment.departure = self._read_i64()
             segment.excess_delay = self._read_i64()
             segment.echo = self._read_i64()
@@ -209,6 +216,13 @@ class FrameReader:
 
     def _read_ranges(self) -> list[int]:
         return [self._read_i64() for _ in range(self._read_i32())]
+
+    def _read_vector(self) -> vec[i64]:
+        count = self._read_i32()
+        bounds = vec[i64](capacity=min(count, len(self._data)))
+        for _ in range(count):
+            bounds = vecs.append(bounds, self._read_i64())
+        return bounds
 
     def _read_bytes(self) -> bytes:
         size = self._read_i32()

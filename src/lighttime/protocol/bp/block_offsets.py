@@ -1,8 +1,11 @@
 """Maps between the byte offsets of a block and the indexes of its bundles."""
 
+from librt.vecs import vec
+from mypy_extensions import i64
+
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.header import count_within, measure_bundles, unpack_table
-from lighttime.protocol.ranges import add_range
+from lighttime.protocol.range_vectors import append_range
 
 
 def count_bundles(block: Block) -> int:
@@ -22,9 +25,9 @@ def list_bundle_starts(block: Block) -> list[int]:
     return starts
 
 
-def find_intact_bundles(block: Block, received: list[int]) -> list[int]:
+def find_intact_bundles(block: Block, received: vec[i64]) -> vec[i64]:
     """Return the index ranges of the bundles that lie entirely in the byte ranges `received`."""
-    indexes: list[int] = []
+    indexes = vec[i64]()
     bound = entry_start = first_index = 0
     for entry in block.entries:
         size: int = entry.encoded_size
@@ -37,7 +40,7 @@ def find_intact_bundles(block: Block, received: list[int]) -> list[int]:
             end = count_within(table, size, entry.first, received[bound + 1] - entry_start)
             end = min(count, end)
             if first < end:
-                add_range(indexes, first_index + first, first_index + end)
+                indexes = append_range(indexes, first_index + first, first_index + end)
             if received[bound + 1] > entry_end:
                 break
             bound += 2

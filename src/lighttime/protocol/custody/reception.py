@@ -1,6 +1,7 @@
 """Decides on custody of the bundles in a received block."""
 
-from mypy_extensions import mypyc_attr
+from librt.vecs import vec
+from mypy_extensions import i64, mypyc_attr
 
 from lighttime.ledger.schema import DECLINE, DUPLICATE, QUEUED_NEW, QUEUED_RETRY, STATE_UNCONFIRMED
 from lighttime.plan.constants import EXPEDITED, NEVER
@@ -10,7 +11,8 @@ from lighttime.protocol.custody.eviction import EvictionPeer
 from lighttime.protocol.custody.holdings import NO_GAPS, BundleRange, Holding
 from lighttime.protocol.custody.overtaking import is_overtaking, record_declined_session
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.ranges import add_range, find_missing
+from lighttime.protocol.range_vectors import subtract_ranges
+from lighttime.protocol.ranges import add_range
 from lighttime.protocol.services import NodeServices
 
 
@@ -57,8 +59,8 @@ class BlockReception:
         sender: EvictionPeer,
         session: int,
         block: Block,
-        received: list[int],
-        indexes: list[int],
+        received: vec[i64],
+        indexes: vec[i64],
         is_stored: bool,
     ) -> None:
         self._services = services
@@ -94,7 +96,7 @@ class BlockReception:
             services.forwarder.submit_received(self._unrouted, QUEUED_NEW)
         return expiry
 
-    def _add_parts(self, indexes: list[int]) -> None:
+    def _add_parts(self, indexes: vec[i64]) -> None:
         custodian, backlog = self._services.custodian, self._services.backlog
         custody_id: int = self._block.custody_id
         bound = position = 0
@@ -229,7 +231,7 @@ class BlockReception:
         payload_end = self._block.length - get_trailer_size(holding.header)
         payload_start = payload_end - holding.length
         gaps = list(entry.gaps)
-        missing = find_missing(self._received, self._block.red_length, payload_end)
+        missing = subtract_ranges(self._block.red_length, payload_end, self._received)
         for index in range(0, len(missing), 2):
             add_range(gaps, missing[index] - payload_start, missing[index + 1] - payload_start)
         return tuple(gaps)

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 from typing import Final
 
-from mypy_extensions import mypyc_attr
+from librt import vecs
+from librt.vecs import vec
+from mypy_extensions import i64, mypyc_attr
 
 from lighttime.ledger.schema import (
     QUEUED_CUSTODY_TIMEOUT,
@@ -34,7 +36,13 @@ from lighttime.protocol.ltp.events import (
 from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.messages import REASON_SYSTEM, REASON_USER
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.ranges import covers_prefix, find_missing, find_present
+from lighttime.protocol.range_vectors import (
+    NO_RANGES,
+    covers_prefix,
+    create_range,
+    intersect_range,
+    subtract_ranges,
+)
 from lighttime.protocol.timers import Timer
 
 # Unanswered queries after which an overdue transfer is retransmitted regardless.
@@ -86,7 +94,7 @@ class Transfer(Timer):
         self.ranges = RangeList(STATE_UNCONFIRMED, table.peer)
         self.export: ExportSession | None = None
         self._sent: list[SentRange] = []
-        self._unsignalled: list[int] = []  # ranges of custody identifiers
+        self._unsignalled = NO_RANGES  # ranges of custody identifiers
         self._is_in_flight = True  # the unsignalled bundles count against the peer's credit
         self._has_fixed_deadline = False
         self._arrival = NEVER
@@ -124,7 +132,7 @@ class Transfer(Timer):
             self._sent.append(SentRange(holding, head.first, depth, custody_id, custody_id + count))
             custody_id += count
             charge += holding.measure_charge(head.first, count)
-        self._unsignalled = [self.custody_id, custody_id]
+        self._unsignalled = create_range(self.custody_id, custody_id)
         holding = ranges[0].holding
         use = USE_CUSTODY_RESEND if ranges[0].attempt else USE_FIRST
         if not needs_storage:
@@ -209,7 +217,7 @@ class Transfer(Timer):
     def resend_missing(self) -> None:
         """End the session, and reroute the bundles that the peer has not reported as intact."""
         export = self.export
-        if export is None or not export.claimed or self.is_abandoned or self.is_omitted():
+        if export is None or not len(export.claimed) or self.is_abandoned or self.is_omitted():
             self.cancel_export()
             return
         table = self._table
@@ -220,7 +228,7 @@ class Transfer(Timer):
         missing_ranges: list[BundleRange] = []
         base = self.custody_id
         for sent in self._sent:
-            missing = find_missing(intact, sent.first_id - base, sent.end_id - base)
+            missing = subtract_ranges(sent.first_id - base, sent.end_id - base, intact)
             for bound in range(0, len(missing), 2):
                 missing_ranges += self._select_ranges(
                     sent.select_part(base + missing[bound], base + missing[bound + 1])
@@ -260,19 +268,19 @@ class Transfer(Timer):
     def apply_disposition(self, first_id: int, end_id: int, is_accepted: bool) -> bool:
         """Apply a signal for custody identifiers `first_id:end_id`; return whether any is new."""
         unsignalled = self._unsignalled
-        if not unsignalled:
+        if not len(unsignalled):
             return False
         if first_id <= unsignalled[0] and unsignalled[-1] <= end_id:
             identifiers = unsignalled
-            self._unsignalled = []
+            self._unsignalled = NO_RANGES
         else:
-            identifiers = find_present(unsignalled, first_id, end_id)
-            self._unsignalled = find_present(unsignalled, -1, first_id)
-            self._unsignalled += find_present(unsignalled, end_id, NEVER)
+            identifiers = intersect_range(unsignalled, first_id, end_id)
+            earlier = intersect_range(unsignalled, -1, first_id)
+            self._unsignalled = vecs.extend(earlier, intersect_range(unsignalled, end_id, NEVER))
         for sent in self._split_identifiers(identifiers):
             self._release_credit(sent)
             self._dispose_bundles(sent, is_accepted)
-        if not self._unsignalled and not self.ranges.size:
+        if not len(self._unsignalled) and not self.ranges.size:
             if self.export is not None:
                 self.export.close()
                 self.export = None
@@ -287,7 +295,7 @@ class Transfer(Timer):
         if self.is_abandoned:
             return
         unsignalled = self._unsignalled
-        if not unsignalled or unsignalled[0] < scope_start or not self.ranges.size:
+        if not len(unsignalled) or unsignalled[0] < scope_start or not self.ranges.size:
             return
         # Unless the signal names this block or a later one, the delay may exceed the plan's.
         if named_end <= self.custody_id and not self.query_count:
@@ -305,10 +313,10 @@ class Transfer(Timer):
         arrival = self._arrival if self.export is None else self.export.get_arrival()
         return self._omission_time > arrival + self._table.span.round_trip.turnaround
 
-    def _split_identifiers(self, identifiers: list[int]) -> list[SentRange]:
+    def _split_identifiers(self, identifiers: vec[i64]) -> list[SentRange]:
         """Return the parts of the ranges `identifiers` that lie in one entry each."""
         end_id = self._sent[-1].end_id
-        if identifiers and identifiers[0] == self.custody_id and identifiers[1] == end_id:
+        if len(identifiers) and identifiers[0] == self.custody_id and identifiers[1] == end_id:
             return self._sent
         parts: list[SentRange] = []
         index = 0
@@ -382,7 +390,7 @@ class Transfer(Timer):
         for bundle_range in self.ranges.list_ranges():
             table.forwarder.submit_range(bundle_range, reason)
 
-    def _end_flight(self, identifiers: list[int]) -> None:
+    def _end_flight(self, identifiers: vec[i64]) -> None:
         """Stop counting the bundles in the ranges `identifiers` against the peer's credit."""
         for sent in self._split_identifiers(identifiers):
             self._release_credit(sent)
@@ -393,8 +401,9 @@ class Transfer(Timer):
             self._table.back_pressure.credit.add_in_flight(sent.holding.traffic_class, -charge)
 
     def _close(self) -> None:
-        self._end_flight(self._unsignalled)
-        self._unsignalled = []
+        if len(self._unsignalled):
+            self._end_flight(self._unsignalled)
+            self._unsignalled = NO_RANGES
         self.is_abandoned = self.is_closed = True
         self._table.expedited.close_transfer(self.session)
         self.cancel()

@@ -20,6 +20,7 @@ from lighttime.protocol.ltp.messages import (
     REPORT,
     Segment,
 )
+from lighttime.protocol.range_vectors import create_range
 
 CLIENT_SERVICE_BP: Final = 1
 # Header extension tags, from the range for private use.
@@ -62,7 +63,7 @@ def _encode_data(
 
 def _encode_report(report: Segment, session_id: bytes) -> bytes:
     timing = struct.pack(">qqq", report.departure, report.excess_delay, report.echo)
-    claims = report.claims or []
+    claims = report.claims
     fields = [report.serial, report.reply_serial, report.upper, report.lower, len(claims) // 2]
     for index in range(0, len(claims), 2):
         fields += [claims[index] - report.lower, claims[index + 1] - claims[index]]
@@ -91,7 +92,7 @@ def encode_burst(burst: Burst, engine: int, peer_engine: int, block_data: bytes)
     bundle_starts = list_bundle_starts(tail.block) if tail.block is not None else []
     plain = Segment(GREEN_DATA if tail.type == GREEN_END_OF_BLOCK else RED_DATA)
     for index in range(burst.first, burst.end):
-        start, end = transmission.find_data_ranges([index, index + 1])
+        start, end = transmission.find_data_ranges(create_range(index, index + 1))
         is_tail = index == transmission.count - 1
         charge = data_format.charge if is_tail else transmission.plain_charge
         reservation = bytes([transmission.priority]) + encode_sdnvs(charge)

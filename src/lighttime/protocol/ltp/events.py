@@ -1,6 +1,7 @@
 """What the LTP spans of a node report. They call nothing in the bundle layer."""
 
-from mypy_extensions import mypyc_attr
+from librt.vecs import vec
+from mypy_extensions import i64, mypyc_attr
 
 from lighttime.protocol.bp.block import Block, SignalBundle
 
@@ -94,8 +95,8 @@ class BundlesReceived(ImportEvent):
         peer: int,
         reservation: Reservation,
         block: Block,
-        received: list[int],
-        indexes: list[int],
+        received: vec[i64],
+        indexes: vec[i64],
     ) -> None:
         super().__init__(peer, reservation)
         self.block = block

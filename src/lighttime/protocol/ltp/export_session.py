@@ -4,7 +4,9 @@ from __future__ import annotations
 
 from typing import Final
 
-from mypy_extensions import mypyc_attr
+from librt import vecs
+from librt.vecs import vec
+from mypy_extensions import i64, mypyc_attr
 
 from lighttime.ledger.schema import (
     TIMER_CHECKPOINT,
@@ -47,7 +49,14 @@ from lighttime.protocol.ltp.messages import (
 from lighttime.protocol.ltp.parameters import MAX_REPETITIONS
 from lighttime.protocol.ltp.retry import Request
 from lighttime.protocol.ltp.send_queue import DataSender
-from lighttime.protocol.ranges import add_range, covers_prefix, find_missing, measure_ranges
+from lighttime.protocol.range_vectors import (
+    NO_RANGES,
+    count_members,
+    covers_prefix,
+    create_range,
+    subtract_ranges,
+    unite_ranges,
+)
 from lighttime.protocol.timers import round_up
 
 INACTIVITY_TIMEOUT: Final = MINUTE
@@ -78,9 +87,9 @@ class Checkpoint(Request):
 
     def resend(self) -> None:
         previous = self.transmission
-        end = previous.ranges[-1]
+        ranges = create_range(previous.ranges[-1] - previous.tail_length, previous.ranges[-1])
         self.transmission = self._export.queue_data(
-            [end - previous.tail_length, end], USE_CHECKPOINT_RESEND, previous.tail.copy(), True
+            ranges, USE_CHECKPOINT_RESEND, previous.tail.copy(), True
         )
 
     def handle_retry_limit(self) -> None:
@@ -192,7 +201,7 @@ class ExportSession(DataSender):
         self._table = table
         self.hop = table.hop
         self.session = session
-        self.claimed: list[int] = []  # the block ranges that the peer has reported
+        self.claimed = NO_RANGES  # the block ranges that the peer has reported
         self.has_long_delay = False  # on the link of the latest burst
         self.is_unconfirmable = False  # neither a report nor a custody signal can arrive
         self.has_deadline = False  # `expiry` stems from the deadline of a bundle
@@ -215,7 +224,7 @@ class ExportSession(DataSender):
         )
         self._serial = choose_first_serial(session)
         self._checkpoints: list[Checkpoint] = []  # unanswered
-        self._report_serials: list[int] | None = None
+        self._report_serials = vec[i64]()
         self._initial_count = 0  # pending transmissions that carry data for the first time
         self._planned_arrival = 0  # the latest of all radiated segments
         self._max_loss = 0.0  # planned, of all bursts on parallel links
@@ -237,11 +246,13 @@ class ExportSession(DataSender):
         step = parameters.checkpoint_interval * parameters.segment_size or red_length
         offset = 0
         while offset < red_length:
-            self._send_red([offset, min(offset + step, red_length)], use, 0, is_buffered)
+            self._send_red(
+                create_range(offset, min(offset + step, red_length)), use, 0, is_buffered
+            )
             offset += step
         if red_length < self._length:
             tail = Segment(GREEN_END_OF_BLOCK, 0, 0, self.block)
-            self.queue_data([red_length, self._length], use, tail, False)
+            self.queue_data(create_range(red_length, self._length), use, tail, False)
         self._initial_count = len(self.pending)
 
     def get_arrival(self) -> int:
@@ -294,7 +305,7 @@ class ExportSession(DataSender):
         return 0
 
     def queue_data(
-        self, ranges: list[int], use: int, tail: Segment, is_buffered: bool
+        self, ranges: vec[i64], use: int, tail: Segment, is_buffered: bool
     ) -> DataTransmission:
         if self.priority == CONTROL and use in (USE_REPAIR, USE_CHECKPOINT_RESEND):
             use = USE_CONTROL_RESEND
@@ -362,24 +373,22 @@ class ExportSession(DataSender):
 
     def receive_report(self, report: Segment) -> None:
         serial: int = report.serial
-        if self._report_serials is not None and serial in self._report_serials:
+        if serial in self._report_serials:
             return
-        claims = report.claims or []
+        claims = report.claims
         has_reneged = self._merge_claims(claims)
         if self._close_checkpoint(report.reply_serial) and self.priority != CONTROL:
-            self._record_feedback(report, measure_ranges(claims))
+            self._record_feedback(report, count_members(claims))
         if covers_prefix(self.claimed, self._red_length):
             if not self._initial_count:
                 self.close()
                 self._emit_event(ExportCompleted(self.hop.peer, self._owner, report.departure))
             return
-        if self._report_serials is None:
-            self._report_serials = []
-        self._report_serials.append(serial)
+        self._report_serials = vecs.append(self._report_serials, serial)
         lower, upper = (0, self._red_length) if has_reneged else (report.lower, report.upper)
-        missing = find_missing(self.claimed, lower, upper)
-        if missing:
-            self._send_red(missing, USE_REPAIR, serial, self._can_buffer(measure_ranges(missing)))
+        missing = subtract_ranges(lower, upper, self.claimed)
+        if len(missing):
+            self._send_red(missing, USE_REPAIR, serial, self._can_buffer(count_members(missing)))
             if self._may_repeat() and not self.hop.round_trip.outbound.has_parallel_links:
                 self._repeat_last_repair(missing)
             self._emit_event(RepairQueued(self.hop.peer, self._owner))
@@ -391,7 +400,8 @@ class ExportSession(DataSender):
         if self in self._table.repeating:
             self.close()
         elif not self._checkpoints:
-            self._send_red([self._red_length - 1, self._red_length], USE_CHECKPOINT_RESEND, 0, True)
+            last_byte = create_range(self._red_length - 1, self._red_length)
+            self._send_red(last_byte, USE_CHECKPOINT_RESEND, 0, True)
 
     def resend_checkpoints(self) -> None:
         """Resend the unanswered checkpoints, whether or not they are overdue yet."""
@@ -438,9 +448,9 @@ class ExportSession(DataSender):
     def _may_repeat(self) -> bool:
         return self.has_long_delay and self.unit_size > 0
 
-    def _repeat_last_repair(self, missing: list[int]) -> None:
+    def _repeat_last_repair(self, missing: vec[i64]) -> None:
         """Queue copies of the repair of `missing` if no other could follow it in time."""
-        round_trip, size = self.hop.round_trip, measure_ranges(missing)
+        round_trip, size = self.hop.round_trip, count_members(missing)
         start = round_trip.outbound.find_window(self.hop.context.now)[0]
         next_arrival = round_trip.outbound.find_arrival(round_trip.find_reply_deadline(start))
         if round_trip.outbound.find_arrival(start) < self.expiry < next_arrival:
@@ -501,7 +511,9 @@ class ExportSession(DataSender):
         for _ in range(hop.parameters.count_repetitions(end, loss)):
             tail = Segment(segment_type, self._serial, 0, self.block)
             transmissions.append(
-                DataTransmission(self._format, priority, USE_REPAIR, tail, [0, end], False)
+                DataTransmission(
+                    self._format, priority, USE_REPAIR, tail, create_range(0, end), False
+                )
             )
             self._serial += 1
         return transmissions
@@ -546,7 +558,7 @@ class ExportSession(DataSender):
                 return True
         return False
 
-    def _merge_claims(self, claims: list[int]) -> bool:
+    def _merge_claims(self, claims: vec[i64]) -> bool:
         """Add `claims`. Return True, and discard all earlier ones, if the receiver has reneged.
 
         A receiver that has the whole red part claims it in one report. If it takes several
@@ -557,15 +569,14 @@ class ExportSession(DataSender):
             self.claimed = claims
         if covers_prefix(self.claimed, red_length):
             return False
-        for index in range(0, len(claims), 2):
-            add_range(self.claimed, claims[index], claims[index + 1])
+        self.claimed = unite_ranges(self.claimed, claims)
         if not covers_prefix(self.claimed, red_length):
             return False
-        self.claimed = claims.copy()
+        self.claimed = claims
         return True
 
-    def _send_red(self, ranges: list[int], use: int, report_serial: int, is_buffered: bool) -> None:
-        end = ranges[-1]
+    def _send_red(self, ranges: vec[i64], use: int, report_serial: int, is_buffered: bool) -> None:
+        end: int = ranges[-1]
         segment_type = CHECKPOINT
         if end == self._length:
             segment_type = CHECKPOINT_END_OF_BLOCK

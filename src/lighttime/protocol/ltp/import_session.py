@@ -31,11 +31,14 @@ from lighttime.protocol.ltp.messages import (
     Segment,
 )
 from lighttime.protocol.ltp.transmitter import MAX_BURST_TIME
-from lighttime.protocol.ranges import (
+from lighttime.protocol.range_vectors import (
+    NO_RANGES,
+    count_members,
     covers_prefix,
-    find_missing,
-    find_present,
-    merge_ranges,
+    create_range,
+    intersect_range,
+    subtract_ranges,
+    unite_ranges,
 )
 from lighttime.protocol.timers import Timer, round_up
 
@@ -103,12 +106,28 @@ class DeferredCheckpoint(Timer):
             self._owner.process_tail(self._segment, self._end)
 
 
+class ReceivedData(Timer):
+    """The byte ranges of one block that have arrived."""
+
+    def __init__(self, received: vec[i64]) -> None:
+        super().__init__()
+        self.received = received
+
+    def receive_data(self, ranges: vec[i64]) -> int:
+        """Add block data, and return how many of its bytes were already here."""
+        previous = self.received
+        self.received = unite_ranges(previous, ranges)
+        if not len(previous) or ranges[0] >= previous[-1]:
+            return 0
+        return count_members(previous) + count_members(ranges) - count_members(self.received)
+
+
 @mypyc_attr(free_list_len=1)
-class ImportSession(Timer):
+class ImportSession(ReceivedData):
     """Collects one block. Its timer detects inactivity."""
 
-    def __init__(self, owner: ImportOwner, reservation: Reservation, received: list[int]) -> None:
-        super().__init__()
+    def __init__(self, owner: ImportOwner, reservation: Reservation, received: vec[i64]) -> None:
+        super().__init__(received)
         self._owner = owner
         self.hop = owner.hop
         self.session = session = reservation.session
@@ -119,7 +138,6 @@ class ImportSession(Timer):
         self.answers_probes = False  # once closed
         self.reports: list[Report] = []  # unacknowledged
         self.tail_count = 0
-        self._received = received
         self._last_arrival = 0
         self._block: Block | None = None
         self._red_length = NEVER
@@ -132,19 +150,15 @@ class ImportSession(Timer):
         self._has_claimed_all = False
         # Partial custody: the ranges received at a checkpoint, until their intact bundles are
         # handed to the client, and the index ranges of the bundles that it has taken.
-        self._reported: list[int] | None = None
-        self._taken: list[int] | None = None
-
-    def receive_data(self, ranges: list[int]) -> int:
-        """Add block data, and return how many of its bytes were already here."""
-        return merge_ranges(self._received, ranges)
+        self._reported = NO_RANGES
+        self._taken = NO_RANGES
 
     def record_activity(self, arrival: int, tail: Segment | None, end: int) -> None:
         """Act on received segments that carry the block's charge, the last of them up to `end`."""
         self._last_arrival = arrival
         if tail is not None:
             self.tail_count += 1
-            if covers_prefix(self._received, end) or not self._defer_checkpoint(tail, end):
+            if covers_prefix(self.received, end) or not self._defer_checkpoint(tail, end):
                 self.process_tail(tail, end)
         if not self.is_delivered and not self.is_closed and self.deadline == NEVER:
             self.hop.context.set_timer(self, self.hop.context.now + INACTIVITY_TIMEOUT)
@@ -234,7 +248,7 @@ class ImportSession(Timer):
         self._checkpoint_serials = vec[i64]()
 
     def _has_red_part(self) -> bool:
-        return covers_prefix(self._received, self._red_length)
+        return covers_prefix(self.received, self._red_length)
 
     def _defer_checkpoint(self, checkpoint: Segment, end: int) -> bool:
         """Return False if `checkpoint` cannot wait, as when the return contact is ending."""
@@ -252,7 +266,7 @@ class ImportSession(Timer):
         block = self._block
         if not hop.parameters.has_partial_custody or block is None or count_bundles(block) < 2:
             return
-        self._reported = self._received.copy()
+        self._reported = self.received
         deadline = hop.context.now + MAX_REPAIR_WAIT
         if hop.round_trip.find_reply_deadline(hop.context.now) > deadline:
             self._deliver_intact()
@@ -260,22 +274,23 @@ class ImportSession(Timer):
             hop.context.advance_timer(self, deadline)
 
     def _deliver_intact(self) -> None:
-        if self._reported is not None and self._block is not None:
+        if len(self._reported) and self._block is not None:
             intact = find_intact_bundles(self._block, self._reported)
-            self._reported = None
+            self._reported = NO_RANGES
             self._deliver_bundles(self._block, intact)
 
-    def _deliver_bundles(self, block: Block, intact: list[int]) -> None:
+    def _deliver_bundles(self, block: Block, intact: vec[i64]) -> None:
         """Hand over those bundles in the index ranges `intact` that the client has not taken."""
         indexes = intact
-        if self._taken is not None:
-            indexes = []
+        if len(self._taken):
+            indexes = vec[i64]()
             for bound in range(0, len(intact), 2):
-                indexes += find_missing(self._taken, intact[bound], intact[bound + 1])
+                untaken = subtract_ranges(intact[bound], intact[bound + 1], self._taken)
+                indexes = vecs.extend(indexes, untaken)
         self._taken = intact
-        if indexes:
+        if len(indexes):
             self.hop.context.emit_event(
-                BundlesReceived(self.hop.peer, self.reservation, block, self._received, indexes)
+                BundlesReceived(self.hop.peer, self.reservation, block, self.received, indexes)
             )
 
     def _deliver_block(self) -> None:
@@ -285,7 +300,7 @@ class ImportSession(Timer):
         self.cancel()
         signal = block.signal
         if signal is None:
-            self._deliver_bundles(block, [0, count_bundles(block)])
+            self._deliver_bundles(block, create_range(0, count_bundles(block)))
             self._end_reservation()
         else:
             self.hop.context.emit_event(SignalReceived(self.hop.peer, signal))
@@ -309,7 +324,7 @@ class ImportSession(Timer):
         self._checkpoint_serials = vecs.append(self._checkpoint_serials, checkpoint_serial)
         if self._has_red_part():
             self._has_claimed_all = True
-            self._send_report(checkpoint, 0, [0, self._red_length])
+            self._send_report(checkpoint, 0, create_range(0, self._red_length))
             return
         lower = 0
         report_index: int = checkpoint.reply_serial - self._first_serial
@@ -320,16 +335,16 @@ class ImportSession(Timer):
             self._primary_upper = upper
         if lower >= upper:
             lower = 0
-        claims = find_present(self._received, lower, upper)
+        claims = intersect_range(self.received, lower, upper)
         step = 2 * (self.hop.parameters.segment_size // MAX_CLAIM_SIZE)
         index = 0
         while index < len(claims):
-            part = claims[index : index + step]
+            part = claims if len(claims) <= step else claims[index : index + step]
             self._send_report(checkpoint, lower, part)
             lower = part[-1]
             index += step
 
-    def _send_report(self, checkpoint: Segment, lower: int, claims: list[int]) -> None:
+    def _send_report(self, checkpoint: Segment, lower: int, claims: vec[i64]) -> None:
         serial = self._first_serial + len(self._lower_bounds)
         segment = Segment(REPORT, serial, checkpoint.serial, None, lower, claims[-1], claims)
         segment.echo = checkpoint.departure

@@ -4,6 +4,9 @@ from __future__ import annotations
 
 from typing import Final
 
+from librt.vecs import vec
+from mypy_extensions import i64
+
 from lighttime.plan.constants import CONTROL, DAY, MILLISECOND, NEVER
 from lighttime.protocol.ltp.events import (
     ImportOpened,
@@ -12,7 +15,7 @@ from lighttime.protocol.ltp.events import (
     SignalReceived,
 )
 from lighttime.protocol.ltp.hop import Hop
-from lighttime.protocol.ltp.import_session import ImportOwner, ImportSession
+from lighttime.protocol.ltp.import_session import ImportOwner, ImportSession, ReceivedData
 from lighttime.protocol.ltp.messages import (
     GREEN_END_OF_BLOCK,
     REASON_RETRY_LIMIT,
@@ -21,8 +24,8 @@ from lighttime.protocol.ltp.messages import (
     Batch,
 )
 from lighttime.protocol.ltp.parameters import MAX_RESIDUAL_LOSS
-from lighttime.protocol.ranges import measure_ranges, merge_ranges
-from lighttime.protocol.timers import Timer, round_up
+from lighttime.protocol.range_vectors import NO_RANGES, count_members
+from lighttime.protocol.timers import round_up
 
 # Late segments of this many closed sessions are recognized and discarded.
 CLOSED_SESSION_LIMIT: Final = 256
@@ -34,14 +37,13 @@ REPETITION_STORAGE_DIVISOR: Final = 4  # sessions that await a repetition reserv
 LOST_BLOCK_STORAGE_DIVISOR: Final = 16
 
 
-class BufferedData(Timer):
+class BufferedData(ReceivedData):
     """Block ranges that have no reservation yet. The timer discards them."""
 
     def __init__(self, table: ImportTable, session: int) -> None:
-        super().__init__()
+        super().__init__(NO_RANGES)
         self._table = table
         self._session = session
-        self.ranges: list[int] = []
 
     def fire(self) -> None:
         self._table.discard_buffered(self._session)
@@ -155,11 +157,11 @@ class ImportTable(ImportOwner):
             self.cancellations.send_cancellation(session, REASON_SYSTEM)
             return None
         is_buffered = len(self.buffered) > 0 and session in self.buffered
-        received = self._take_buffered(session) if is_buffered else []
+        received = self._take_buffered(session) if is_buffered else NO_RANGES
         reservation = Reservation(session, batch.charge)
         if batch.charge:
             hop.context.emit_event(ImportOpened(hop.peer, reservation))
-        elif received:  # the client stores none of this block
+        elif len(received):  # the client stores none of this block
             hop.context.payloads.close_import(hop.peer, session)
         receiver = self.sessions[session] = ImportSession(self, reservation, received)
         return receiver
@@ -205,7 +207,7 @@ class ImportTable(ImportOwner):
         if len(self._closed) > CLOSED_SESSION_LIMIT:
             del self._closed[next(iter(self._closed))]
 
-    def _buffer_data(self, session: int, ranges: list[int], arrival: int) -> int:
+    def _buffer_data(self, session: int, ranges: vec[i64], arrival: int) -> int:
         context = self.hop.context
         if session not in self.buffered:
             self.buffered[session] = BufferedData(self, session)
@@ -213,12 +215,12 @@ class ImportTable(ImportOwner):
         if ranges[-1] > self._buffer_size:  # a block without a charge, whose bytes are not needed
             context.payloads.close_import(self.hop.peer, session)
         context.set_timer(self.buffered[session], arrival + BUFFER_TIMEOUT)
-        return merge_ranges(self.buffered[session].ranges, ranges)
+        return self.buffered[session].receive_data(ranges)
 
-    def _take_buffered(self, session: int) -> list[int]:
+    def _take_buffered(self, session: int) -> vec[i64]:
         data = self.buffered.pop(session)
         data.cancel()
-        return data.ranges
+        return data.received
 
     def _receive_late_batch(self, batch: Batch, arrival: int) -> int:
         cancellation = self.cancellations.requests.get(batch.session)
@@ -229,7 +231,7 @@ class ImportTable(ImportOwner):
             return 0
         hop, tail, delivered = self.hop, batch.tail, self._closed[batch.session]
         if tail is None or hop.context.now >= hop.round_trip.outbound.last_end:
-            return measure_ranges(batch.ranges)
+            return count_members(batch.ranges)
         if delivered is None:
             if tail.type != GREEN_END_OF_BLOCK:  # the sender has missed every cancellation
                 self.cancellations.send_cancellation(batch.session, REASON_RETRY_LIMIT)
@@ -237,4 +239,4 @@ class ImportTable(ImportOwner):
             self.sessions[batch.session] = delivered
             delivered.reopen()
             delivered.record_activity(arrival, tail, batch.ranges[-1])
-        return measure_ranges(batch.ranges)
+        return count_members(batch.ranges)

@@ -8,7 +8,7 @@ from mypy_extensions import i64, mypyc_attr
 
 from lighttime.plan.cursor import compute_airtime, compute_volume
 from lighttime.protocol.ltp.messages import CHECKPOINT_END_OF_BLOCK, Segment
-from lighttime.protocol.ranges import add_range, measure_ranges
+from lighttime.protocol.range_vectors import append_range, count_members, create_range
 
 # A segment has at most one private header extension, with a tag byte and a length byte.
 RESERVATION_EXTENSION_SIZE: Final = 3  # priority byte; the charge follows as an SDNV
@@ -23,11 +23,11 @@ _OFFSET: Final = 2
 _LENGTH: Final = 3
 _SIZE: Final = 4
 _STRETCH_WIDTH: Final = 5
-_TYPICAL_STRETCH_COUNT: Final = 5
+_TYPICAL_STRETCH_COUNT: Final = 4  # beside one per range
 
 
-def measure_sdnv(value: int) -> int:
-    size = 1
+def measure_sdnv(value: i64) -> i64:
+    size: i64 = 1
     while value >= 128:
         value >>= 7
         size += 1
@@ -40,9 +40,9 @@ def measure_header(engine: int, session: int) -> int:
 
 
 def measure_report_body(report: Segment) -> int:
-    claims = report.claims or []
-    lower = report.lower
-    size = REPORT_TIMING_SIZE + measure_sdnv(report.serial) + measure_sdnv(report.reply_serial)
+    claims = report.claims
+    lower: i64 = report.lower
+    size: i64 = REPORT_TIMING_SIZE + measure_sdnv(report.serial) + measure_sdnv(report.reply_serial)
     size += measure_sdnv(report.upper) + measure_sdnv(lower) + measure_sdnv(len(claims) // 2)
     for index in range(0, len(claims), 2):
         size += measure_sdnv(claims[index] - lower)
@@ -105,7 +105,7 @@ class DataTransmission(Transmission):
         priority: int,
         use: int,
         tail: Segment,
-        ranges: list[int],
+        ranges: vec[i64],
         is_buffered: bool,
     ) -> None:
         super().__init__(data_format.session, priority, use, tail, 0)
@@ -137,41 +137,37 @@ class DataTransmission(Transmission):
         count = (size - stretches[row + _POSITION]) // stretches[row + _SIZE]
         return stretches[row + _INDEX] + count
 
-    def find_data_ranges(self, segments: list[int]) -> list[int]:
-        """Return the block data of the segment index ranges `segments`. Do not modify it."""
+    def find_data_ranges(self, segments: vec[i64]) -> vec[i64]:
+        """Return the block data of the segment index ranges `segments`."""
         if segments[1] - segments[0] == self.count:
             return self.ranges
-        ranges: list[int] = []
-        range_start = range_end = 0
+        ranges = vec[i64](capacity=len(segments))
         stretches = self._get_stretches()
         for bound in range(0, len(segments), 2):
             first = segments[bound]
             end = segments[bound + 1]
             row = _find_stretch(stretches, _INDEX, first)
             while first < end:
-                length: int = stretches[row + _LENGTH]
-                offset: int = stretches[row + _OFFSET] + (first - stretches[row + _INDEX]) * length
+                length = stretches[row + _LENGTH]
+                offset = stretches[row + _OFFSET] + (first - stretches[row + _INDEX]) * length
                 row += _STRETCH_WIDTH
                 stop = end
                 if row < len(stretches) and stretches[row + _INDEX] < end:
                     stop = stretches[row + _INDEX]
-                if offset != range_end:
-                    if range_end:
-                        add_range(ranges, range_start, range_end)
-                    range_start = offset
-                range_end = offset + (stop - first) * length
+                ranges = append_range(ranges, offset, offset + (stop - first) * length)
                 first = stop
-        add_range(ranges, range_start, range_end)
         return ranges
 
     def measure_data(self, first: int, end: int) -> int:
         """Return the bytes of block data in segments `first:end`."""
-        is_whole = end - first == self.count
-        return measure_ranges(self.ranges if is_whole else self.find_data_ranges([first, end]))
+        if end - first == self.count:
+            return count_members(self.ranges)
+        return count_members(self.find_data_ranges(create_range(first, end)))
 
     def _get_stretches(self) -> vec[i64]:
         if len(self._stretches) == 0:
-            self._stretches = vec[i64](capacity=_TYPICAL_STRETCH_COUNT * _STRETCH_WIDTH)
+            row_count = _TYPICAL_STRETCH_COUNT + len(self.ranges) // 2
+            self._stretches = vec[i64](capacity=row_count * _STRETCH_WIDTH)
             self._measure_stretches(True)
         return self._stretches
 
@@ -180,16 +176,20 @@ class DataTransmission(Transmission):
         data_format = self.data_format
         ranges = self.ranges
         charge_size = measure_sdnv(self.plain_charge)
-        fixed_size = data_format.fixed_size + charge_size
-        index = position = length = size = 0
+        fixed_size: i64 = data_format.fixed_size + charge_size
+        segment_size: i64 = data_format.segment_size
+        index: i64 = 0
+        position = length = size = index
         for bound in range(0, len(ranges), 2):
             offset = ranges[bound]
             end = ranges[bound + 1]
             while offset < end:
-                length = min(data_format.segment_size, end - offset)
+                length = min(segment_size, end - offset)
                 offset_size = measure_sdnv(offset)
-                same_size_count = ((1 << 7 * offset_size) - offset + length - 1) // length
-                count = min((end - offset) // length, same_size_count)
+                count: i64 = 1
+                if end - offset >= 2 * length:
+                    size_limit: i64 = 1 << 7 * offset_size  # of the offsets with this size
+                    count = (min(end - length, size_limit - 1) - offset) // length + 1
                 size = fixed_size + offset_size + measure_sdnv(length) + length
                 if keeps_rows:
                     stretches = vecs.append(vecs.append(self._stretches, index), position)
@@ -210,9 +210,9 @@ class DataTransmission(Transmission):
                 self.size += measure_sdnv(tail.block.expedited_distance)
 
 
-def _find_stretch(stretches: vec[i64], column: int, value: int) -> int:
+def _find_stretch(stretches: vec[i64], column: i64, value: i64) -> i64:
     """Return the start of the last row of `stretches` whose `column` is at most `value`."""
-    low = 0
+    low: i64 = 0
     high = len(stretches) // _STRETCH_WIDTH
     while high - low > 1:
         middle = (low + high) >> 1

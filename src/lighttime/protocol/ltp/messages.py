@@ -2,9 +2,11 @@
 
 from typing import Final
 
-from mypy_extensions import mypyc_attr
+from librt.vecs import vec
+from mypy_extensions import i64, mypyc_attr
 
 from lighttime.protocol.bp.block import Block
+from lighttime.protocol.range_vectors import NO_RANGES
 
 # Segment types (RFC 5326, 3.1.2).
 RED_DATA: Final = 0
@@ -38,7 +40,7 @@ class Segment:
         block: Block | None = None,
         lower: int = 0,
         upper: int = 0,
-        claims: list[int] | None = None,
+        claims: vec[i64] = NO_RANGES,
         departure: int = 0,
         excess_delay: int = 0,
         echo: int = 0,
@@ -79,7 +81,7 @@ class Batch:
     """Surviving segments of one session that were radiated back to back."""
 
     def __init__(
-        self, session: int, priority: int, charge: int, ranges: list[int], tail: Segment | None
+        self, session: int, priority: int, charge: int, ranges: vec[i64], tail: Segment | None
     ) -> None:
         self.session = session
         # Reservation extension of data segments.
