@@ -127,7 +127,10 @@ class FlowSource(Timer):
         self._total_count: int = flow.count_submissions(agent.context.plan.end)
         self._recorded_count = agent.journal.get_counter(self._cursor_name)
         self._decided_count = self._recorded_count
-        self._decisions: list[tuple[int, int]] = []  # (count, _ACCEPTED or REFUSED_*)
+        # The unrecorded decisions up to the latest refusal: (count, _ACCEPTED or REFUSED_*).
+        self._decisions: list[tuple[int, int]] = []
+        self._accepted_count = 0  # of those after it
+        self._last_range: BundleRange | None = None  # until it is dispatched
         self._is_retrying = False
         self._retry_reason = REFUSED_STORAGE
         key = (flow.destination.node, flow.priority, index if agent.context.plan.policies else -1)
@@ -152,7 +155,8 @@ class FlowSource(Timer):
 
     def accept(self, count: int) -> None:
         self._agent.custodian.budget.add_usage(SOURCE_CLASS, self.measure_charge(count))
-        self._add_decision(count, _ACCEPTED)
+        self._decided_count += count
+        self._accepted_count += count
 
     def submit_due(self, until: int, now: int) -> None:
         """Decide the submissions up to `until`; a refusal covers all equal ones up to `now`."""
@@ -164,7 +168,7 @@ class FlowSource(Timer):
             if admissible_count:
                 self.accept(count)
             elif self._is_listed:
-                self._add_decision(1, REFUSED_STORAGE)
+                self._add_refusal(1, REFUSED_STORAGE)
             else:
                 self.refuse_due(now, REFUSED_STORAGE)
                 return
@@ -175,7 +179,7 @@ class FlowSource(Timer):
             self._is_retrying = True
             self._retry_reason = reason
         else:
-            self._add_decision(self.count_due(now), reason)
+            self._add_refusal(self.count_due(now), reason)
 
     def fire(self) -> None:
         if self._is_retrying:
@@ -208,42 +212,59 @@ class FlowSource(Timer):
     def abandon_retries(self, until: int) -> None:
         """Refuse the undecided submissions up to `until` for good."""
         self._is_retrying = False
-        self._add_decision(self.count_due(until), self._retry_reason)
+        self._add_refusal(self.count_due(until), self._retry_reason)
 
     def record_decisions(self) -> None:
-        agent = self._agent
+        if self._recorded_count == self._decided_count:
+            return
         for count, outcome in self._decisions:
-            first = self._recorded_count
-            self._recorded_count += count
             if outcome == _ACCEPTED:
-                self._store_submissions(first, count)
-                continue
-            for fragments, sequence, group_count in self._submissions.list_groups(first, count):
-                agent.admission.refuse_submissions(fragments[0], sequence, group_count, outcome)
-        if self._decisions:
-            self._decisions = []
-            agent.journal.set_value(self._cursor_name, (self._recorded_count,))
+                self._store_submissions(count)
+            else:
+                self._record_refusals(count, outcome)
+        self._decisions.clear()
+        if self._accepted_count:
+            self._store_submissions(self._accepted_count)
+            self._accepted_count = 0
+        self._agent.journal.set_value(self._cursor_name, (self._recorded_count,))
 
-    def _store_submissions(self, first: int, count: int) -> None:
-        agent = self._agent
+    def update_outlook(self) -> None:
+        """Note what the route of the range that has just been dispatched permits."""
+        bundle_range, self._last_range = self._last_range, None
+        if bundle_range is not None:
+            deadline = self._agent.forwarder.find_flush_deadline(bundle_range)
+            self._outlook.has_route, self._outlook.deadline = deadline >= 0, deadline
+
+    def _record_refusals(self, count: int, reason: int) -> None:
+        first = self._recorded_count
+        self._recorded_count += count
+        for fragments, sequence, group_count in self._submissions.list_groups(first, count):
+            self._agent.admission.refuse_submissions(fragments[0], sequence, group_count, reason)
+
+    def _store_submissions(self, count: int) -> None:
+        agent, first, ranges = self._agent, self._recorded_count, self._traffic.stored_ranges
+        self._recorded_count += count
         charge = self._submissions.measure_charge(first, count)
         agent.custodian.budget.add_usage(SOURCE_CLASS, -charge)
-        ranges: list[BundleRange] = []
         for fragments, sequence, group_count in self._submissions.list_shared_groups(first, count):
             self._traffic.payloads.create_bundles(fragments, sequence, group_count, None)
             ranges += agent.admission.accept_submissions(fragments, sequence, group_count)
-        self._traffic.add_ranges(ranges, self._outlook)
+        self._last_range = ranges[-1]
+        self._traffic.storing_sources.append(self)
 
-    def _add_decision(self, count: int, outcome: int) -> None:
-        if count:
-            self._decided_count += count
-            if self._decisions and self._decisions[-1][1] == outcome:
-                count += self._decisions.pop()[0]
-            self._decisions.append((count, outcome))
+    def _add_refusal(self, count: int, reason: int) -> None:
+        if not count:
+            return
+        self._decided_count += count
+        if self._accepted_count:
+            self._decisions.append((self._accepted_count, _ACCEPTED))
+            self._accepted_count = 0
+        elif self._decisions and self._decisions[-1][1] == reason:
+            count += self._decisions.pop()[0]
+        self._decisions.append((count, reason))
 
     def _find_deferral_end(self, created: int) -> int:
-        windows = self._traffic.windows
-        period: int = self._agent.context.settings.ltp.aggregation_time
+        windows, period = self._traffic.windows, self._traffic.period
         time = min(windows.find_dispatch_time(created, period), created + self._max_deferral)
         size = max(MAX_DISPATCH_SIZE, self._agent.custodian.budget.used // BACKLOG_DIVISOR)
         time = min(time, self._find_accumulation_time(size))
@@ -279,8 +300,9 @@ class Traffic(Timer):
         self.agent = agent
         self.outlooks: dict[tuple[int, int, int], RouteOutlook] = {}
         self._source_timers = Scheduler(0)
-        self._ranges: list[BundleRange] = []  # stored, and not yet dispatched
-        self._last_ranges: dict[RouteOutlook, BundleRange] = {}
+        self.stored_ranges: list[BundleRange] = []  # not yet dispatched
+        self.storing_sources: list[FlowSource] = []  # of those ranges
+        self.period: int = context.settings.ltp.aggregation_time
         self.payloads = payloads
         self.windows = OutboundWindows(context.plan, context.node)
         self.next_time = NEVER  # `submit_due` has no effect before this time
@@ -298,10 +320,6 @@ class Traffic(Timer):
     def schedule_source(self, source: FlowSource, time: int) -> None:
         self._source_timers.set_timer(source, time)
         self.agent.context.advance_timer(self, time)
-
-    def add_ranges(self, ranges: list[BundleRange], outlook: RouteOutlook) -> None:
-        self._ranges += ranges
-        self._last_ranges[outlook] = ranges[-1]
 
     def fire(self) -> None:
         context = self.agent.context
@@ -348,6 +366,7 @@ class Traffic(Timer):
     def reload_flows(self) -> None:
         """Follow the flows and settings of the context, after `apply_plan_update`."""
         plan = self.agent.context.plan
+        self.period = self.agent.context.settings.ltp.aggregation_time
         self._heap, self.next_time = [], NEVER
         self._index_bits = len(plan.flows).bit_length()
         for index in get_flow_table(plan).list_source_flows(self.agent.context.node):
@@ -373,12 +392,11 @@ class Traffic(Timer):
         self._dispatch_ranges()
 
     def _dispatch_ranges(self) -> None:
-        self.agent.dispatch_ranges(self._ranges, QUEUED_NEW)
-        for outlook, bundle_range in self._last_ranges.items():
-            deadline = self.agent.forwarder.find_flush_deadline(bundle_range)
-            outlook.has_route, outlook.deadline = deadline >= 0, deadline
-        self._ranges = []
-        self._last_ranges.clear()
+        self.agent.dispatch_ranges(self.stored_ranges, QUEUED_NEW)
+        for source in self.storing_sources:
+            source.update_outlook()
+        self.stored_ranges.clear()
+        self.storing_sources.clear()
 
 
 def _submit_in_order(sources: list[FlowSource], now: int) -> None:
