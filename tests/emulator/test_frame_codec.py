@@ -4,16 +4,19 @@ import inspect
 from itertools import count
 
 import pytest
+from librt.vecs import vec
+from mypy_extensions import i64
 
 from lighttime.emulator.frame import Frame, PayloadPieces
 from lighttime.emulator.sync.frame_message import MessageHeader, OutboundMessage
 from lighttime.protocol.bp.block import Block, Entry, SignalBundle
 from lighttime.protocol.ltp.messages import CHECKPOINT, REPORT, REPORT_ACK, Batch, Segment
+from lighttime.protocol.range_vectors import NO_RANGES
 
 
 def list_fields(value):
     """Return the nested attributes of `value`, whether or not its class is compiled."""
-    if isinstance(value, list):
+    if isinstance(value, list | vec):
         return [list_fields(item) for item in value]
     if value is None or isinstance(value, int | bytes | tuple):
         return value
@@ -33,11 +36,12 @@ def make_frames():
     tails = [
         None,
         Segment(REPORT_ACK, *take(1)),
-        Segment(REPORT, *take(2), None, *take(2), take(4), *take(4)),
-        Segment(CHECKPOINT, *take(2), block, *take(2), None, *take(4)),
+        Segment(REPORT, *take(2), None, *take(2), vec[i64](take(4)), *take(4)),
+        Segment(CHECKPOINT, *take(2), block, *take(2), NO_RANGES, *take(4)),
     ]
+    ranges = vec[i64](take(2))
     return [
-        Frame(*take(1), 7, *take(5), Batch(*take(1), 2, *take(1), take(2), tail), pieces, -5)
+        Frame(*take(1), 7, *take(5), Batch(*take(1), 2, *take(1), ranges, tail), pieces, -5)
         for tail in tails
         for pieces in (
             None,

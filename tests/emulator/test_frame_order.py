@@ -5,6 +5,7 @@ import pytest
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.sync.frame_message import MessageHeader, OutboundMessage
 from lighttime.plan.constants import BULK, HOUR
+from lighttime.protocol.range_vectors import create_range
 from lighttime.protocol.ltp.messages import Batch
 from tests.support.local_nodes import start_local_nodes
 from tests.support.scenarios import both_ways, make_run_config
@@ -18,7 +19,7 @@ def test_tied_frames_keep_the_order_of_emission_although_they_are_decoded_late(g
         for group in groups:
             message = OutboundMessage(1, 0)
             for index in group:
-                batch = Batch(index, BULK, 0, [0, 1], None)
+                batch = Batch(index, BULK, 0, create_range(0, 1), None)
                 message.add_frame(Frame(times[index], 0, 0, 0, 0, 0, 1, batch), None)
             descriptor = memoryview(message.encode_descriptor(0, group[0]))
             assert inbox.accept_message(MessageHeader(descriptor), descriptor)

@@ -20,6 +20,7 @@ from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.rounds import Round
 from lighttime.emulator.sync.table import IS_CLOSING, SyncTable
 from lighttime.plan.constants import BULK, NEVER, SECOND
+from lighttime.protocol.range_vectors import create_range
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER, HEADER_SIZE
@@ -35,7 +36,7 @@ def encode_times(*times):
 def encode_message(sender, sequence, *times_s):
     message = OutboundMessage(1 - sender, 0)
     for time_s in times_s:
-        batch = Batch(1, BULK, 0, [0, 1], None)
+        batch = Batch(1, BULK, 0, create_range(0, 1), None)
         message.add_frame(Frame(time_s * SECOND, sender, 0, 0, 0, 0, 1, batch), None)
     return message.encode_descriptor(sender, sequence)
 

@@ -22,6 +22,7 @@ from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.ledger.columns import view_rows
 from lighttime.ledger.schema import FAILURE, LOST_AT_RECEIVER, REGENERATE, REPAIR, ROW_WIDTH
 from lighttime.plan.constants import BULK, CONTROL, SECOND
+from lighttime.protocol.range_vectors import create_range
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.store.memory import MemoryStore
 from tests.support.local_nodes import run_until_output, start_local_nodes
@@ -36,7 +37,7 @@ def start_line(**options):
 
 
 def emit_frame(sync, time_s, priority=BULK):
-    batch = Batch(1, priority, 0, [0, 1], None)
+    batch = Batch(1, priority, 0, create_range(0, 1), None)
     sync.node.outbox.append((1, Frame(time_s * SECOND, 0, 0, 0, 0, 0, 1, batch), None))
     sync.collect_frames()
 

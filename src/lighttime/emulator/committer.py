@@ -143,8 +143,12 @@ class Committer:
             self._retired_size += size
             self.total_retired_size += size
 
+    def count_buffered_rows(self) -> int:
+        """Return how many ledger rows the next store commit would take."""
+        return self._row_count if self._journal.uncommitted_count else self._ledger.row_count
+
     def is_write_due(self) -> bool:
-        row_count = self._row_count if self._journal.uncommitted_count else self._ledger.row_count
+        row_count = self.count_buffered_rows()
         return row_count > MAX_BUFFERED_ROWS or self._retired_size > MAX_RETIRED_SIZE
 
     def is_signal_blocked(self, durable_ticket: int) -> bool:

@@ -1,7 +1,7 @@
 """Which segments a link loses: the `loss_model` setting."""
 
 import math
-from typing import Final
+from typing import Any, Final
 
 from librt.strings import BytesWriter, read_i64_be, write_i64_le
 from mypy_extensions import i64, mypyc_attr
@@ -50,7 +50,8 @@ class PoissonLoss(LossModel):
 
     def __init__(self, seed: int, link: int) -> None:
         super().__init__(seed, link)
-        self._key: int = xxh3_64_intdigest(f"{seed}/{link}".encode()) >> 4
+        # As an `int`, compiled code would box it for each draw.
+        self._key: Any = xxh3_64_intdigest(f"{seed}/{link}".encode()) >> 4
         self._row = -1
         self._mean_gap = 1.0
         self._cell_length = 1

@@ -81,6 +81,7 @@ class EmulatedNode(ChannelOutput):
         self._speed: float = run_config.speed or 0.0
         self._processing_delay: int = run_config.settings.processing_delay
         self._inbox = Scheduler(0)  # of `InboundFrame`
+        self._passive_inbox = Scheduler(0)  # a paced run measures their delay, so it has none
         self._journal = Journal(state.values)
         self._ledger = LedgerWriter()
         self.was_closed = "closed" in state.values
@@ -142,7 +143,7 @@ class EmulatedNode(ChannelOutput):
         """Return the incarnation after a scripted crash, with the frames that are in flight."""
         successor = EmulatedNode(self.timeline.run_config, self.index, store, is_successor=True)
         successor.committer.inherit_state(self.committer)
-        successor._inbox = self._inbox
+        successor._inbox, successor._passive_inbox = self._inbox, self._passive_inbox
         successor.burst_observer = self.burst_observer
         successor.splits_batches = self.splits_batches
         successor.payloads.inherit_spools(self.payloads)
@@ -174,8 +175,8 @@ class EmulatedNode(ChannelOutput):
             )
         if frame.pieces is not None:
             self.payloads.spool_frame(peer, frame.batch.session, frame.pieces, data)
-        order = link << SEQUENCE_BITS | sequence
-        self._inbox.insert_timer(InboundFrame(peer, link, frame), time, order)
+        inbox = self._passive_inbox if is_passive(frame.batch) and not self._speed else self._inbox
+        inbox.insert_timer(InboundFrame(peer, link, frame), time, link << SEQUENCE_BITS | sequence)
 
     def set_earliest_send_time(self, peer: int, time: int) -> None:
         """Start no transmission to `peer` before `time`."""
@@ -187,6 +188,7 @@ class EmulatedNode(ChannelOutput):
             channel.blocked_until = time
 
     def get_next_time(self) -> int:
+        """Return the time of the next event. Earlier passive frames are processed with it."""
         if not self.has_started:
             return self._start_time
         time = min(self.context.get_next_deadline(), self._crash_time)
@@ -202,23 +204,25 @@ class EmulatedNode(ChannelOutput):
             self._start()
             self.agent.finish_event()
         else:
-            self.advance_clock(time)
+            if self._passive_inbox.get_next_deadline() <= time:
+                self._run_passive_frames(time)
+                if self.get_next_time() > time:  # they have cancelled its timer
+                    return
+            self._set_clock(time)
             if time == self._crash_time:
                 self._crash()
                 return
             if self._inbox.get_next_deadline() == time:
-                self._run_frame_event()
+                self._run_frame_event(self._inbox)
             else:
                 self.context.fire_next()
                 self.agent.finish_event()
         self.commit_if_requested()
 
     def advance_clock(self, time: int) -> None:
-        self.now = self.context.now = time
-        if time >= self._stage_time:
-            self._enter_stage()
-        if time >= self._traffic.next_time:
-            self._traffic.submit_due(time)
+        """Move to `time`, up to which the node has no event left."""
+        self._run_passive_frames(time + 1)
+        self._set_clock(time)
 
     def commit_if_requested(self) -> None:
         if self._journal.needs_commit:
@@ -382,8 +386,9 @@ class EmulatedNode(ChannelOutput):
             self._backlog = None
         if was_down:
             self._traffic.refuse_downtime(self.now)
-            while self._inbox.get_next_deadline() <= self.now:
-                self._process_frame(False)
+            for inbox in (self._inbox, self._passive_inbox):
+                while inbox.get_next_deadline() <= self.now:
+                    self._process_frame(inbox, False)
 
     def _crash(self) -> None:
         self._traffic.record_decisions(False)
@@ -401,16 +406,34 @@ class EmulatedNode(ChannelOutput):
         self.committer.write_commit(self.now, True)
         self.has_crashed = True
 
-    def _run_frame_event(self) -> None:
+    def _set_clock(self, time: int) -> None:
+        self.now = self.context.now = time
+        if time >= self._stage_time:
+            self._enter_stage()
+        if time >= self._traffic.next_time:
+            self._traffic.submit_due(time)
+
+    def _run_passive_frames(self, end: int) -> None:
+        """Process those before `end`, each at its own time. Those at `end` join the other frames."""
+        inbox = self._passive_inbox
+        while (time := inbox.get_next_deadline()) < end:
+            self._set_clock(time)
+            self._run_frame_event(inbox)
+            self.commit_if_requested()
+        while inbox.get_next_deadline() == end:
+            inbound = inbox.pop_timer()
+            self._inbox.insert_timer(inbound, end, inbound.order)
+
+    def _run_frame_event(self, inbox: Scheduler) -> None:
         """Other processes do not wait for a passive frame's effects, so it must have none."""
         deadline, frame_count = self.context.get_next_deadline(), len(self.outbox)
-        is_passive_event = is_passive(self._process_frame(True)) and deadline > self.now
+        is_passive_event = is_passive(self._process_frame(inbox, True)) and deadline > self.now
         self.agent.finish_event(is_passive_event)
         if is_passive_event:
             assert len(self.outbox) == frame_count and self.context.get_next_deadline() >= deadline
 
-    def _process_frame(self, is_up: bool) -> Batch:
-        inbound = self._inbox.pop_timer()
+    def _process_frame(self, inbox: Scheduler, is_up: bool) -> Batch:
+        inbound = inbox.pop_timer()
         assert isinstance(inbound, InboundFrame)
         peer, link, frame = inbound.peer, inbound.link, inbound.frame
         end: int = frame.end
