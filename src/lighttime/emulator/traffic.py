@@ -21,7 +21,7 @@ from lighttime.emulator.int_column import IntColumn
 from lighttime.emulator.payloads import Payloads
 from lighttime.ledger.schema import QUEUED_NEW, REFUSED_DOWN, REFUSED_STORAGE
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
-from lighttime.plan.cursor import compute_volume
+from lighttime.plan.cursor import compute_airtime, compute_volume
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.fragments import get_endpoint_capacity
 from lighttime.plan.model import Flow, Plan
@@ -29,6 +29,7 @@ from lighttime.protocol.agent import Agent
 from lighttime.protocol.custody.classes import SOURCE_CLASS
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.forwarding.forwarder import MIN_SLACK_PERIODS
+from lighttime.protocol.forwarding.planned_queue import PlannedQueue
 from lighttime.protocol.timers import Scheduler, Timer, round_up
 
 # A flow defers at most this many bytes, or 1/n of the node's backlog if that is more.
@@ -54,6 +55,8 @@ class OutboundWindows:
         rates = plan.contacts.rate[rows]
         volume = compute_volume(MAX_DEFERRED_AIRTIME, int(rates.min()) if len(rates) else 0)
         self.dispatch_size = min(MAX_DISPATCH_SIZE, max(MIN_DISPATCH_SIZE, volume))
+        # An upper bound, in bit/s, of what all links send together.
+        self.peak_rate: int = max(1, len(links) * int(rates.max(initial=0)))
         joints = np.flatnonzero(starts[1:] == ends[:-1])
         self._starts = IntColumn(np.append(np.sort(np.delete(starts, joints + 1)), NEVER))
         self._ends = IntColumn(np.append(np.sort(np.delete(ends, joints)), NEVER))
@@ -131,6 +134,7 @@ class FlowSource(Timer):
         self._decisions: list[tuple[int, int]] = []
         self._accepted_count = 0  # of those after it
         self._last_range: BundleRange | None = None  # until it is dispatched
+        self._backlog_end = 0  # until then, its next bundle would wait behind others
         self._is_retrying = False
         self._retry_reason = REFUSED_STORAGE
         key = (flow.destination.node, flow.priority, index if agent.context.plan.policies else -1)
@@ -191,7 +195,7 @@ class FlowSource(Timer):
         self._schedule_dispatch()
 
     def apply_plan_update(self) -> None:
-        self._outlook.deadline = 0
+        self._outlook.deadline = self._backlog_end = 0
         limit = self._agent.custodian.get_fragment_limit(self.index)
         if limit != self._fragment_limit:
             self.record_decisions()  # these are charged with the earlier fragments
@@ -231,9 +235,18 @@ class FlowSource(Timer):
     def update_outlook(self) -> None:
         """Note what the route of the range that has just been dispatched permits."""
         bundle_range, self._last_range = self._last_range, None
-        if bundle_range is not None:
-            deadline = self._agent.forwarder.find_flush_deadline(bundle_range)
-            self._outlook.has_route, self._outlook.deadline = deadline >= 0, deadline
+        if bundle_range is None:
+            return
+        deadline = self._agent.forwarder.find_flush_deadline(bundle_range)
+        self._outlook.has_route, self._outlook.deadline = deadline >= 0, deadline
+        queue, self._backlog_end = bundle_range.owner, 0
+        # A listed submission may have a shorter lifetime. With deadline 0, it has a reservation.
+        if deadline > 0 and not self._is_listed and isinstance(queue, PlannedQueue):
+            is_in_order = queue.is_complete and not queue.is_overloaded
+            if is_in_order and queue.get_last_range() is bundle_range:
+                # The last block is formed when it starts, so only half of the backlog counts.
+                airtime = compute_airtime(queue.size // 2, self._traffic.windows.peak_rate)
+                self._backlog_end = self._agent.context.now + airtime
 
     def _record_refusals(self, count: int, reason: int) -> None:
         first = self._recorded_count
@@ -269,9 +282,8 @@ class FlowSource(Timer):
         size = max(MAX_DISPATCH_SIZE, self._agent.custodian.budget.used // BACKLOG_DIVISOR)
         time = min(time, self._find_accumulation_time(size))
         if self._outlook.has_route:
-            deadline = min(
-                self._outlook.deadline, self._find_accumulation_time(windows.dispatch_size)
-            )
+            deadline = max(self._outlook.deadline, self._backlog_end)
+            deadline = min(deadline, self._find_accumulation_time(windows.dispatch_size))
             if deadline < time:
                 time = min(time, max(deadline, windows.find_dispatch_time(created, 0)))
         return time
