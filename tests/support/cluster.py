@@ -151,6 +151,7 @@ class Testbed(contextlib.AbstractContextManager):
         self.directory = directory
         self.key_file = self.write_key("cluster.key", "0123456789abcdef-test")
         self.expected_exception = None  # a regular expression
+        self.failover_timeout = "1 h"  # of later hosts files; by default, a lost host freezes a run
         self._exceptions = set()
         self._taken_exceptions = set()
         self._commands = []
@@ -247,7 +248,11 @@ class Testbed(contextlib.AbstractContextManager):
             f"port = {daemon.port}\nweight = 1\n"
             for daemon in daemons
         ]
-        path.write_text("\n".join([f'key_file = "{(key_file or self.key_file).name}"', *tables]))
+        lines = [
+            f'key_file = "{(key_file or self.key_file).name}"',
+            f'failover_timeout = "{self.failover_timeout}"',
+        ]
+        path.write_text("\n".join([*lines, *tables]))
         return path
 
 

@@ -6,8 +6,10 @@ from typing import Annotated, Final, Literal
 import msgspec
 
 from lighttime.migrations.run_records import FORMAT_VERSION
+from lighttime.plan.constants import SECOND
 
 DEFAULT_PORT: Final = 4600
+DEFAULT_FAILOVER_TIMEOUT: Final = 30 * SECOND
 
 RUN_ID_PATTERN: Final = r"^[0-9a-f]{16}\Z"
 
@@ -20,7 +22,7 @@ class HostEntry(msgspec.Struct, frozen=True):
     address: Annotated[str, msgspec.Meta(min_length=1)]
     port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = DEFAULT_PORT
     name: str = ""  # identifies the host's disk across `resume --hosts`; default ADDRESS:PORT
-    voter_only: bool = False  # it votes on a paced run's epochs, and gets no node or mirror
+    voter_only: bool = False  # it votes on a run's epochs, and gets no node or mirror
     weight: Annotated[float, msgspec.Meta(gt=0, le=1e6)] | None = None  # default: its cores' speed
     # The remaining keys apply when no daemon answers and one is started through OpenSSH.
     ssh: str | None = None
@@ -64,9 +66,23 @@ class Layout(msgspec.Struct, frozen=True):
     has_confirmed_frames: bool = False
     had_witnessed_mirrors: bool = False  # a host mirrored itself beside others in an earlier epoch
     is_forced: bool = False  # `resume --force` began this or an earlier epoch, so the audit fails
+    failover_timeout: int = DEFAULT_FAILOVER_TIMEOUT  # wall nanoseconds
+    # Set only if a failover began this epoch: the `epoch_id` of the last that a command began.
+    base_epoch_id: str = ""
+    lost_hosts: list[HostEntry] = []  # removed by failovers; they rejoin once they answer
+    home_hosts: list[str] = []  # the name of each node's preferred host; empty means `node_hosts`
+
+    def is_failover_of(self, layout: "Layout") -> bool:
+        """Return whether failovers alone have led from the epoch of `layout` to this one."""
+        base_epoch_id = layout.base_epoch_id or layout.epoch_id
+        return self.epoch > layout.epoch and "" != self.base_epoch_id == base_epoch_id
+
+    def list_members(self) -> list[HostEntry]:
+        """Return all hosts that a failover may use."""
+        return [*self.hosts, *self.lost_hosts]
 
     def has_voters(self) -> bool:
-        """Return whether its epochs need a majority. An unpaced run can be recomputed instead."""
+        """Return whether `resume` needs a majority. An unpaced run can be recomputed instead."""
         return bool(self.hosts) and self.speed is not None
 
     def get_nodes(self, host: int) -> list[int]:
@@ -95,23 +111,27 @@ class Layout(msgspec.Struct, frozen=True):
 
 def strip_launcher_keys(layout: Layout) -> Layout:
     """Return `layout` as hosts store it, without weights and OpenSSH arguments."""
-    hosts = [HostEntry(*host.get_identity()) for host in layout.hosts]
-    return msgspec.structs.replace(layout, hosts=hosts)
+    hosts, lost_hosts = (
+        [HostEntry(*host.get_identity()) for host in entries]
+        for entries in (layout.hosts, layout.lost_hosts)
+    )
+    return msgspec.structs.replace(layout, hosts=hosts, lost_hosts=lost_hosts)
 
 
 def restore_launcher_keys(layout: Layout, entries: list[HostEntry]) -> Layout:
     """OpenSSH arguments are executed, so they come from `entries` and never from a daemon."""
     known = {entry.name: entry for entry in entries}
-    hosts = [
+    members = [
         msgspec.structs.replace(
             known.get(host.name, host),
             address=host.address,
             port=host.port,
             voter_only=host.voter_only,
         )
-        for host in strip_launcher_keys(layout).hosts
+        for host in strip_launcher_keys(layout).list_members()
     ]
-    return msgspec.structs.replace(layout, hosts=hosts)
+    count = len(layout.hosts)
+    return msgspec.structs.replace(layout, hosts=members[:count], lost_hosts=members[count:])
 
 
 class Origin(msgspec.Struct, frozen=True):

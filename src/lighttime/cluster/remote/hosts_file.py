@@ -5,11 +5,12 @@ import os
 import socket
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
-from lighttime.cluster.placement.layout import HostEntry
+from lighttime.cluster.placement.layout import DEFAULT_FAILOVER_TIMEOUT, HostEntry
+from lighttime.plan.constants import SECOND
 from lighttime.plan.document import Document, raise_problems
 from lighttime.plan.toml_file import read_toml
 from lighttime.transport.cluster_key import KEY_COMMAND, ensure_user_key, read_key
@@ -19,6 +20,9 @@ class _TopLevel(msgspec.Struct):
     hosts: list[Any]
     key_file: str | None = None
     mirror: bool = True
+    failover_timeout: Annotated[int, msgspec.Meta(extra={"unit": "duration"})] = (
+        DEFAULT_FAILOVER_TIMEOUT
+    )
 
 
 @dataclass(frozen=True)
@@ -26,6 +30,7 @@ class HostsFile:
     hosts: list[HostEntry]  # with names and numeric addresses; those with `voter_only` last
     key_file: Path
     mirror: bool
+    failover_timeout: int = DEFAULT_FAILOVER_TIMEOUT
 
     def list_workers(self) -> list[HostEntry]:
         """Return the hosts that may get nodes, mirrors or trials."""
@@ -86,10 +91,12 @@ def read_hosts_file(path: Path) -> HostsFile:
         document.report_problem(("hosts",), "expected at least one [[hosts]] table")
     elif hosts and all(host.voter_only for host in hosts.values()):
         document.report_problem(("hosts",), "expected at least one host without `voter_only`")
+    if top_level.failover_timeout < SECOND:
+        document.report_problem(("failover_timeout",), "failover_timeout: expected at least 1 s")
     raise_problems(document.problems)
     key_name = top_level.key_file
     key_file = path.parent / os.path.expanduser(key_name) if key_name else ensure_user_key()
     read_key(key_file)
     key_file = key_file.parent.resolve() / key_file.name  # the working directory may be renamed
     sorted_hosts = sorted(hosts.values(), key=lambda host: host.voter_only)
-    return HostsFile(sorted_hosts, key_file, top_level.mirror)
+    return HostsFile(sorted_hosts, key_file, top_level.mirror, top_level.failover_timeout)

@@ -22,7 +22,7 @@ from lighttime.store.payload_ranges import read_payload_ranges
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 8
+PROTOCOL_VERSION: Final = 9
 HEARTBEAT_INTERVAL_S: Final = 0.5
 TRIAL_RESULT_NAME: Final = "result"
 _CHUNK_SIZE: Final = 1 << 20
