@@ -12,7 +12,7 @@ import pytest
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.emulator.capture.selection import select_capture
-from lighttime.emulator.checkpoint_period import PERIOD_VARIABLE, read_period_variable
+from lighttime.emulator.checkpoints.period import PERIOD_VARIABLE, read_period_variable
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED
 from lighttime.plan.constants import DAY
 from lighttime.scenario.loader import load_scenario

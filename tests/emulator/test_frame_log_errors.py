@@ -9,7 +9,7 @@ from dataclasses import replace
 import pytest
 
 from lighttime.emulator.checkpoints import Checkpoints
-from lighttime.emulator.state_pickle import SharedObjects
+from lighttime.emulator.checkpoints.state_pickle import SharedObjects
 from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError
 from tests.support.cluster import TIMEOUT_S
 from tests.support.local_nodes import start_local_nodes

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from lighttime.emulator.in_process import Simulation, run_in_process
-from lighttime.emulator.state_pickle import (
+from lighttime.emulator.checkpoints.state_pickle import (
     PluginStateError,
     SharedObjects,
     decode_state,

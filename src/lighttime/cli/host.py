@@ -16,7 +16,7 @@ from lighttime.cluster.local.stack_dumps import enable_stack_dumps
 from lighttime.cluster.placement.layout import DEFAULT_PORT
 from lighttime.cluster.remote.daemon import HostDaemon
 from lighttime.cluster.remote.hosts_file import is_loopback, resolve_address
-from lighttime.emulator.checkpoint_period import read_period_variable
+from lighttime.emulator.checkpoints.period import read_period_variable
 from lighttime.plan.errors import InputError
 from lighttime.store.file_io import create_directory
 from lighttime.transport.cluster_key import KEY_COMMAND, ensure_user_key, parse_key, read_key

@@ -3,7 +3,6 @@
 from collections import deque
 from typing import Final
 
-from lighttime.emulator.ledger_prefix import LedgerPrefix
 from lighttime.emulator.payload_index import PayloadIndex, merge_extents
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER
@@ -14,6 +13,7 @@ from lighttime.store.interface import Store
 # Commit points that no output waits for are written once this much has accumulated.
 MAX_BUFFERED_ROWS: Final = 8192
 MAX_RETIRED_SIZE: Final = 64_000_000
+_MAX_CARRIED_SIZE: Final = 64_000
 # The stored `Value` that makes a recovery generate the payloads of all its copies again.
 UNWRITTEN_PAYLOADS: Final = "unwritten_payloads"
 
@@ -39,7 +39,6 @@ class Committer:
         self._row_count = 0
         self._is_snapshot = False
         self.needs_snapshot = False
-        self.has_record_gap = False  # since a restore, no snapshot has superseded the store's
         self._retired_extents: list[tuple[int, int]] = []
         self._retired_size = 0
         # The bytes of all extents that commit points have retired, and of those freed since.
@@ -51,7 +50,6 @@ class Committer:
         self.paced_time = 0  # paced runs: the earliest plan time at which the node may restart
         self.sync_ticket = 0  # the store commit that outputs must wait for
         self.signal_ticket = 0  # the store commit that custody signals must wait for
-        self.ledger_prefix: LedgerPrefix | None = None
         # The next hops have synced their copies of all bundles released up to this plan time.
         self.confirmed_time = NEVER
         self._stored_confirmed_time = -1  # in the last commit
@@ -60,37 +58,16 @@ class Committer:
         self._snapshot_time = -1
         self._earlier_records = b""  # those before that snapshot, until the next commit
         self._has_unwritten_payloads = False
-        self.protected_size = 0  # of the payload file, as an earlier process left it
-        self.protected_time = 0
         self._released_extents: deque[tuple[int, list[tuple[int, int]]]] = deque()
-
-    def replace_stored_records(self, ledger_prefix: LedgerPrefix) -> None:
-        """Make the first commit of a recomputed node supersede its store's records."""
-        self.ledger_prefix = ledger_prefix
-        self._is_snapshot = True
-        self.confirmed_time = -1
 
     def inherit_state(self, crashed: "Committer") -> None:
         """Continue in the store of an incarnation that has had a scripted crash."""
-        self.ledger_prefix = crashed.ledger_prefix
         self.confirmed_time = crashed.confirmed_time
         self._stored_confirmed_time = crashed._stored_confirmed_time
         self._journal.transfer_time = crashed._journal.transfer_time
-        self.protect_stored_payloads(crashed.protected_size, crashed.protected_time)
-
-    def protect_stored_payloads(self, size: int, time: int) -> None:
-        """Reuse none of the first `size` bytes of the payload file up to plan time `time`."""
-        self.protected_size = size
-        self.protected_time = time
-        self.store.protect_payloads(size)
-
-    def release_protected_payloads(self, synced_time: int) -> None:
-        """This node and its neighbors have synced all their copies before `synced_time`."""
-        if synced_time > self.protected_time or self.store.describe_full_disk(0):
-            self.protect_stored_payloads(0, 0)
 
     def mark_unwritten_payloads(self) -> None:
-        """Note that a recomputed node has written no payloads for its uncommitted releases.
+        """Note that a restored node has written no payloads for its uncommitted releases.
 
         A crash before the next commit point reverts those releases.
         """
@@ -118,12 +95,6 @@ class Committer:
             for position, size in self._released_extents.popleft()[1]:
                 self.store.free_extent(position, size)
                 self.total_freed_size += size
-
-    def suspend_records(self) -> None:
-        """Store no records before a snapshot: a restored node's store has later ones."""
-        self.needs_snapshot = self.has_record_gap = not self._is_snapshot
-        if self.has_record_gap:
-            self._deferred_snapshot, self._earlier_records = [], b""
 
     def add_commit_point(self, agent: Agent) -> None:
         self.needs_sync = self.needs_sync or self._journal.needs_sync
@@ -158,8 +129,6 @@ class Committer:
             self._time = now
         records = self._take_records()
         rows = self._ledger.take_rows(self._row_count)
-        if self.ledger_prefix is not None:
-            rows = self.ledger_prefix.remove_stored_rows(rows)
         store = self.store
         ticket = store.commit(records, rows, snapshot=self._is_snapshot, wait=wait)
         self._stored_confirmed_time = self.confirmed_time
@@ -177,10 +146,16 @@ class Committer:
             self.needs_snapshot = True
         return ticket
 
+    def begin_segment(self, records: bytes) -> None:
+        """Make the store archive its ledger rows, and continue with its `records` in a new log."""
+        self.store.commit(records, b"", snapshot=True, wait=True)
+        if len(records) > _MAX_CARRIED_SIZE and not self._deferred_snapshot:
+            self.needs_snapshot = True  # the store takes `records` for a compact snapshot
+
     def _write_snapshot(self, agent: Agent) -> None:
         """Defer a snapshot that omits unconfirmed releases; the log continues meanwhile."""
         journal = self._journal
-        is_deferred = journal.transfer_time > self.confirmed_time and not self.has_record_gap
+        is_deferred = journal.transfer_time > self.confirmed_time
         if is_deferred:
             journal.add_commit_point()
             self._earlier_records = self._take_commit()
@@ -193,7 +168,7 @@ class Committer:
             self._snapshot_time = journal.transfer_time
         else:
             self._is_snapshot = True
-        self.needs_snapshot = self.has_record_gap = False
+        self.needs_snapshot = False
 
     def _take_commit(self) -> bytes:
         time = max(self._time, self.paced_time)
@@ -201,8 +176,6 @@ class Committer:
 
     def _take_records(self) -> bytes:
         """Return the records of the next store commit. Set `_is_snapshot` if one is confirmed."""
-        if self.has_record_gap:
-            self._take_commit()
         records = self._take_commit()
         if not self._deferred_snapshot:
             return records

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
-from lighttime.emulator.state_pickle import SharedObjects
+from lighttime.emulator.checkpoints.config import CheckpointConfig
 from lighttime.emulator.sync.table import SyncTable
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.interface import Store
@@ -28,7 +28,7 @@ STATUS_WALL_ORIGIN: Final = 9  # paced runs: `time.monotonic_ns()` at plan time 
 STATUS_STOP: Final = 10  # 1 makes the node close its ledger at its current time and exit
 # `time.monotonic_ns()` at the node's fork, or at the last change of its phase or plan time.
 STATUS_PROGRESS_TIME: Final = 11
-# The parts of stores and frame logs that were verified, copied or replayed since the node's fork.
+# The parts of stores and checkpoints that were verified or copied since the node's fork.
 STATUS_STEP_COUNT: Final = 12
 STATUS_CREATION_TIME: Final = 14  # the latest of the bundles that the node recovered
 STATUS_MISS_COUNT: Final = 15  # `LedgerWriter.miss_count`, since the node last started
@@ -68,16 +68,13 @@ class NodeContext:
     runtime_directory: Path
     capture_directory: Path
     store_directory: Path
-    frame_directory: Path
     status: memoryview  # STATUS_WIDTH int64 values shared with the daemon
     open_store: Callable[[], Store]
     is_store_disposable: bool  # no client has had access to the node
-    shared_objects: SharedObjects | None = None  # None disables checkpoints
+    checkpoints: CheckpointConfig
     run_id: str = ""
     epoch: int = 0
     has_left_fast_forward: bool = False  # any paced run: its clock has started, or may at any time
-    # Exists once the node has finished this epoch's fast-forward. None if one host has all nodes.
-    completion_path: Path | None = None
 
 
 @dataclass(frozen=True)
@@ -88,6 +85,9 @@ class CoordinatorContext:
     host: int
     node_hosts: list[int]
     table: SyncTable
-    frame_directory: Path
     status: memoryview
     open_mesh: Callable[[EventLoop, MeshHandler], Mesh]  # whose peers are the other hosts
+    # Returns whether a failure rolls all nodes back. That ends with a fast-forward.
+    can_roll_back: Callable[[], bool]
+    writes_checkpoints: bool = False
+    reached_time: int = 0  # by all nodes of the host before a rollback

@@ -2,8 +2,7 @@
 
 from mypy_extensions import mypyc_attr
 
-from lighttime.ledger.schema import LOST_UNSENT
-from lighttime.plan.constants import CONTROL, NEVER
+from lighttime.plan.constants import CONTROL
 from lighttime.protocol.ltp.messages import Batch
 
 
@@ -18,15 +17,12 @@ class PayloadPieces:
         is_mirrored: bool,
         is_damaged: bool = False,
         stream: tuple[int, int] | None = None,
-        connection_time: int = NEVER,
     ) -> None:
         self.total_size = total_size
         self.ranges = ranges
         self.is_mirrored = is_mirrored  # the block has client payloads, which cannot be recomputed
         self.is_damaged = is_damaged  # the sender could not repair a payload of the block
         self.stream = stream  # the identifier and offset, if the bytes travel apart
-        self.connection_time = connection_time  # of `stream`, or of the failure to open one
-        self.loss_cause = LOST_UNSENT  # applies if the bytes are missing; the receiver sets it
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)

@@ -13,8 +13,8 @@ from typing import Final
 
 from lighttime.emulator import heap_template, payload_kernel, payload_mover
 from lighttime.emulator.application import ApplicationPort
-from lighttime.emulator.capture.recorder import capture_node, sync_captures
-from lighttime.emulator.checkpoints import Checkpoints
+from lighttime.emulator.capture.recorder import capture_node, delete_captures, sync_captures
+from lighttime.emulator.checkpoints.node_checkpoints import NodeCheckpoints
 from lighttime.emulator.client_protocol import get_client_socket_path
 from lighttime.emulator.client_service import ClientService
 from lighttime.emulator.context import (
@@ -27,28 +27,17 @@ from lighttime.emulator.context import (
     NodeContext,
 )
 from lighttime.emulator.descriptors import PEAK_DESCRIPTOR_FACTOR, count_required_descriptors
-from lighttime.emulator.ledger_prefix import LedgerMismatchError, OutdatedStoreError
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
+from lighttime.emulator.node_store import open_successor, recover_store
 from lighttime.emulator.pattern import get_pad
-from lighttime.emulator.recomputation import (
-    check_completed_log,
-    create_initial_node,
-    discard_store,
-    get_frame_log_path,
-    open_frame_log,
-    open_successor,
-    open_unpaced_store,
-    recover_store,
-    replay_frame_log,
-)
 from lighttime.emulator.sync import dispatch, receive_kernel, scheduler, wakeup
 from lighttime.emulator.sync.atomics import get_entry_point
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.tcpcl.service import TcpclService, open_listeners
 from lighttime.emulator.unpaced_loop import UnpacedLoop
-from lighttime.ledger.schema import FAILED_CONNECTION, FAILED_PROCESS
+from lighttime.ledger.schema import FAILED_PROCESS
 from lighttime.plan.constants import NEVER
 from lighttime.plan.garbage_collection import set_node_thresholds
 from lighttime.plan.memory import limit_freed_memory, retain_freed_memory
@@ -156,32 +145,20 @@ def _continue_in_successor(context: NodeContext) -> bool:
     return True
 
 
-def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Synchronizer:
+def _create_synchronizer(context: NodeContext, checkpoints: NodeCheckpoints) -> Synchronizer:
     """Recover the node from its store if pacing has begun, else from a checkpoint or time 0."""
     run_config = context.run_config
-    log = None
-    if run_config.speed is None or (run_config.fast_forward and not context.has_left_fast_forward):
-        log = open_frame_log(context)
-    if log is not None and run_config.speed is None:
-        store, stored_time, confirmed_time = open_unpaced_store(context, log)
-    else:
-        store, recovery = recover_store(context)
-        state = DurableState([] if log is None else recovery.records)
-        if log is None or state.time >= run_config.fast_forward or recovery.has_served:
-            node = EmulatedNode(run_config, context.node, store, recovery)
-            context.table.start_times[context.node] = node.now
-            return Synchronizer(context, node, None)
-        check_completed_log(context, log)
-        if recovery.records and ("closed" in state.values or not log.end_time):
-            # The ledger cannot be continued. The frame log of another release counts as empty.
-            store.clear()
-        stored_time, confirmed_time = state.time, state.confirmed_time
-    context.table.reached_times[context.node] = stored_time + 1
-    sync = checkpoints.restore_node(store, log)
-    sync = sync or Synchronizer(context, create_initial_node(context, store), log)
-    # A replay repeats the releases that an earlier process has confirmed.
-    sync.node.committer.confirm_releases(min(confirmed_time, log.end_time - 1))
-    return sync
+    if run_config.speed is None:
+        return checkpoints.restore_node()
+    store, recovery = recover_store(context)
+    is_paced = not run_config.fast_forward or context.has_left_fast_forward or recovery.has_served
+    if not is_paced and DurableState(recovery.records).time < run_config.fast_forward:
+        return checkpoints.restore_node(store, bool(recovery.records))
+    node = EmulatedNode(run_config, context.node, store, recovery)
+    context.table.start_times[context.node] = node.now
+    if node.has_run or context.has_left_fast_forward:  # the clock starts only once all have run
+        node.record_failure(-1, FAILED_PROCESS)
+    return Synchronizer(context, node, True)
 
 
 def _run_incarnations(
@@ -198,12 +175,6 @@ def _run_incarnations(
         loop.run_until_stop()
 
 
-def _record_reconnections(context: NodeContext, node: EmulatedNode) -> None:
-    for peer in context.run_config.plan.get_neighbors(context.node):
-        if context.table.connection_counts[peer] > 1:
-            node.record_failure(peer, FAILED_CONNECTION)
-
-
 def _can_use_movers(context: NodeContext) -> bool:
     """Return whether all nodes of the run leave their payload I/O to threads."""
     run_config = context.run_config
@@ -218,23 +189,11 @@ def _can_use_movers(context: NodeContext) -> bool:
     )
 
 
-def _close_unpaced(context: NodeContext, sync: Synchronizer, loop: UnpacedLoop) -> None:
-    try:
-        loop.close()
-    except LedgerMismatchError as error:
-        if loop.is_complete():
-            raise
-        # An earlier process ran more events than this one, though none on which a neighbor relies.
-        discard_store(context, sync.node.committer.store)
-        raise OutdatedStoreError("the node was stopped before the end of its ledger") from error
-
-
 def _run_unpaced(
-    context: NodeContext, sync: Synchronizer, status: StatusWriter, checkpoints: Checkpoints
+    context: NodeContext, sync: Synchronizer, status: StatusWriter, checkpoints: NodeCheckpoints
 ) -> bool:
     """Return True if the node has closed, and False if pacing begins."""
     run_config = context.run_config
-    replay_frame_log(context, sync, checkpoints.restored_position)
     # Frames in flight must survive a scripted crash, which frees the sender's extents.
     if run_config.speed is None and all(crash.node != context.node for crash in run_config.crashes):
         sync.node.payloads.zero_copy_peers = {
@@ -248,15 +207,13 @@ def _run_unpaced(
     loop = UnpacedLoop(context, sync, status, checkpoints)
     heap_template.discard_unchanged_pages()
     _run_incarnations(context, sync, loop)
-    _record_reconnections(context, sync.node)
     if not context.status[STATUS_WALL_ORIGIN]:
-        _close_unpaced(context, sync, loop)
+        loop.close()
         return True
     committer = sync.node.committer
     committer.confirm_releases(NEVER)
     committer.paced_time = run_config.fast_forward
     committer.write_commit(sync.node.now, True)
-    committer.release_protected_payloads(NEVER)
     return False
 
 
@@ -266,11 +223,10 @@ def _run_paced(
     context.table.unsynced_times[context.node] = NEVER  # a paced node signals only synced copies
     loop = NodeLoop(context, sync, status)
     tcpcl = _serve_applications(context, loop, listeners)
-    if sync.inbox.log is None:
+    if sync.is_recovered:
         sync.join_host()
         loop.limit_transmissions()
     _run_incarnations(context, sync, loop)
-    _record_reconnections(context, sync.node)
     loop.close()
     if tcpcl is not None:
         tcpcl.close()
@@ -286,30 +242,19 @@ def run_node(context: NodeContext) -> None:
         retain_freed_memory()
     elif len(context.routes) >= _MIN_LARGE_NODE_COUNT:
         limit_freed_memory()
-    checkpoints = Checkpoints(context)
-    was_started = (
-        context.table.reached_times[context.node] > 0 or get_frame_log_path(context).exists()
-    )
+    checkpoints = NodeCheckpoints(context)
     sync = _create_synchronizer(context, checkpoints)
-    # The clock starts only after every node has run.
-    has_failed = was_started or sync.node.has_run or context.has_left_fast_forward
-    if has_failed and checkpoints.restored_position is None:  # `restore_node` records it too
-        sync.node.record_failure(-1, FAILED_PROCESS)
+    if not sync.is_recovered:  # a run with captures has no checkpoint
+        delete_captures(context.run_config, context.node, context.capture_directory)
     if context.run_config.speed is not None:
         _wake_on_signal(sync.loop)
     capture_node(lambda: sync.node, context.run_config, context.capture_directory)
     status = StatusWriter(context, sync)
     # A fast-forward reports `PHASE_RUNNING` before the paced loop begins.
     listeners = open_listeners(context.run_config, context.node)
-    try:
-        if sync.inbox.log is None or not _run_unpaced(context, sync, status, checkpoints):
-            _run_paced(context, sync, status, listeners)
-    except OutdatedStoreError as error:
-        _logger.warning("restarting from the frame log: %s", error)
-        checkpoints.delete_files()
-        return
-    except Exception:
-        checkpoints.delete_files()  # a restored state may be the cause
-        raise
+    with checkpoints.reject_on_defect():
+        has_closed = not sync.is_recovered and _run_unpaced(context, sync, status, checkpoints)
+    if not has_closed:
+        _run_paced(context, sync, status, listeners)
     sync_captures(context.run_config, context.node, context.capture_directory)
     context.status[STATUS_PHASE] = PHASE_CLOSED

@@ -6,10 +6,8 @@ transmission was ordered earlier, so it cannot deadlock. A store commit waits fo
 """
 
 import ctypes
-import logging
 import queue
 import threading
-import time
 from collections import deque
 from concurrent.futures import Future
 from pathlib import Path
@@ -23,7 +21,7 @@ from lighttime.emulator.frame import PayloadPieces
 from lighttime.emulator.generated_payloads import NO_LOSS, InboundBytes
 from lighttime.emulator.pattern import PAD_SIZE, get_pad, locate_payloads
 from lighttime.emulator.payload_streams import InboundStream, OutboundStream, StreamListener
-from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_DAMAGED, LOST_IN_TRANSIT, LOST_UNSENT
+from lighttime.ledger.schema import LOST_DAMAGED, LOST_UNSENT
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.ranges import find_missing, measure_ranges
 from lighttime.store.file_io import write_range
@@ -36,8 +34,6 @@ _MAX_BATCH_COUNT: Final = 256
 # Events run ahead of the thread by at most this many bytes, which it completes in intervals.
 _MAX_LEAD_SIZE: Final = 256_000_000
 _LEAD_INTERVAL_SIZE: Final = 16_000_000
-
-_logger: Final = logging.getLogger(__name__)
 
 
 def _write_call(
@@ -133,13 +129,11 @@ class PayloadMover:
         """Complete `pieces`. The extents must stay allocated while the returned ranges exist."""
         stream = self._outbound.get(peer)
         if stream is None or stream.is_broken:
-            pieces.connection_time = time.monotonic_ns()
             try:
-                stream = OutboundStream(self._directory, peer, self._record_unsent_bytes)
+                stream = OutboundStream(self._directory, peer)
             except (FileNotFoundError, ConnectionError):
                 return []
             self._outbound[peer] = stream
-        pieces.connection_time = stream.connection_time
         if self._batch.operations:
             self._submit_batch()
         calls = BytesWriter()
@@ -158,16 +152,11 @@ class PayloadMover:
         if pieces.stream is not None:
             identifier, offset = pieces.stream
             stream = self._listener.find_stream(identifier)
-        if stream is None or offset < stream.offset:
-            cause = pieces.loss_cause
-            if cause == LOST_UNSENT and pieces.connection_time <= self._listener.start_time:
-                cause = LOST_AT_RECEIVER
-            inbound.mark_lost(cause)
+        if stream is None or offset != stream.offset:
+            inbound.mark_lost(LOST_UNSENT)
             return
         ranges = pieces.ranges
         operation = _Operation(inbound, stream, measure_ranges(ranges))
-        while stream.offset < offset:  # the frames in between were duplicates
-            self._add_reception(stream, offset, operation)
         used_size = buffered_size = 0
         for bound in range(0, len(ranges), 2):
             start, end = ranges[bound], ranges[bound + 1]
@@ -194,10 +183,6 @@ class PayloadMover:
 
     def wait_until_idle(self) -> None:
         self._submit_barrier().result()
-
-    def _record_unsent_bytes(self, size: int) -> None:
-        """The receiver takes a stream's end for its sender's, which any restart would explain."""
-        self.regenerations.append((size, -1, LOST_UNSENT))
 
     def _add_pad_calls(
         self, start: int, size: int, position: int, verification: _Operation | None
@@ -285,12 +270,7 @@ class PayloadMover:
             _, _, address, size, position = calls[index].tolist()
             index += 1
             if operation is not None and operation.stream is not None:
-                if not operation.stream.is_broken:
-                    _logger.warning(
-                        "a neighbor has ended; its payloads in transit are generated again"
-                    )
-                operation.stream.is_broken = True
-                operation.inbound.mark_lost(LOST_IN_TRANSIT)
+                operation.inbound.mark_lost(LOST_UNSENT)  # a rollback erases this if the peer died
                 while index < len(calls) and calls[index, 0] == kernel.WRITE_RECEIVED:
                     index += 1
             else:  # this regenerates bytes that differ, or handles the error of a write

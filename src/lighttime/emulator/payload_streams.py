@@ -6,12 +6,9 @@ A stream starts with a random identifier. A frame names its stream, and the offs
 import contextlib
 import os
 import queue
-import select
 import socket
 import threading
-import time
 from collections import deque
-from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
@@ -24,7 +21,6 @@ from lighttime.transport.zero_copy import measure_unread
 
 _IDENTIFIER_SIZE: Final = 7
 _RELEASE_POLL_SECONDS: Final = 0.05
-_PEER_EXIT_TIMEOUT_MS: Final = 1000
 
 
 def _get_socket_path(directory: Path, node: int) -> Path:
@@ -32,14 +28,9 @@ def _get_socket_path(directory: Path, node: int) -> Path:
 
 
 class OutboundStream:
-    """Sends on a thread of its own. The constructor raises OSError if `peer` is not running.
+    """Sends on a thread of its own. The constructor raises OSError if `peer` is not running."""
 
-    `on_failure` takes the size of the unread frames, if the stream ends while `peer` runs.
-    """
-
-    def __init__(self, directory: Path, peer: int, on_failure: Callable[[int], None]) -> None:
-        self.connection_time = time.monotonic_ns()
-        self._on_failure = on_failure
+    def __init__(self, directory: Path, peer: int) -> None:
         identifier = os.urandom(_IDENTIFIER_SIZE)
         self.identifier = int.from_bytes(identifier)
         self.offset = 0  # the bytes that frames have announced
@@ -65,17 +56,9 @@ class OutboundStream:
                 read_size = self._sent_size - measure_unread(self.fd)
                 while self._unread and self._unread[0][0] <= read_size:
                     self._unread.popleft()
-            if not self._wait_for_peer_exit():
-                self._on_failure(sum([part.size for _, part in self._unread]))
         self.is_broken = True
         self.frames = queue.SimpleQueue()  # releases the unsent ranges
         self._unread.clear()
-
-    def _wait_for_peer_exit(self) -> bool:
-        """Return False at the timeout. A write can fail just before the close becomes visible."""
-        poller = select.poll()
-        poller.register(self.fd, select.POLLRDHUP)
-        return bool(poller.poll(_PEER_EXIT_TIMEOUT_MS))
 
     def _send_next_frames(self) -> bool:
         """Return False if the socket or the file has failed."""
@@ -96,18 +79,15 @@ class InboundStream:
         self._socket = stream
         self.fd = stream.fileno()
         self.offset = 0  # the bytes that frames have claimed
-        self.is_broken = False
 
 
 class StreamListener:
     def __init__(self, directory: Path, node: int) -> None:
         self._listener = create_listener(_get_socket_path(directory, node))
         self._listener.setblocking(False)
-        self.start_time = time.monotonic_ns()  # a later connection fails only through a defect
         self._streams: dict[int, InboundStream] = {}
 
     def find_stream(self, identifier: int) -> InboundStream | None:
-        """Return None if the stream led to an earlier incarnation of this node."""
         with contextlib.suppress(BlockingIOError):
             while identifier not in self._streams:
                 stream = self._listener.accept()[0]

@@ -3,7 +3,7 @@
 from time import monotonic_ns
 from typing import Final
 
-from lighttime.emulator.checkpoints import Checkpoints
+from lighttime.emulator.checkpoints.node_checkpoints import NodeCheckpoints
 from lighttime.emulator.context import (
     PHASE_FINISHED,
     PHASE_RUNNING,
@@ -14,13 +14,16 @@ from lighttime.emulator.context import (
 from lighttime.emulator.deferred_commits import DeferredCommits
 from lighttime.emulator.heap_template import discard_pages_if_due
 from lighttime.emulator.node_status import StatusWriter
-from lighttime.emulator.recomputation import check_store_location, record_completion
-from lighttime.emulator.sync.frame_log import FrameLog
+from lighttime.emulator.node_store import check_store_location
 from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS, Synchronizer
-from lighttime.emulator.sync.table import HALTED_GENERATION, IS_CLOSING, SYNC_REQUEST
+from lighttime.emulator.sync.table import (
+    CHECKPOINT_GENERATION,
+    HALTED_GENERATION,
+    IS_CLOSING,
+    SYNC_REQUEST,
+)
 from lighttime.plan.constants import MILLISECOND, NEVER
 
-_MAX_UNLOGGED_SIZE: Final = 64_000
 # Wall nanoseconds. Nodes commit at the same multiples of the period, so that their delays overlap.
 _MIN_COMMIT_PERIOD: Final = 100 * MILLISECOND
 _COMMIT_PERIOD_PER_NODE: Final = 4 * MILLISECOND
@@ -47,14 +50,11 @@ class UnpacedLoop:
         context: NodeContext,
         sync: Synchronizer,
         status: StatusWriter,
-        checkpoints: Checkpoints,
+        checkpoints: NodeCheckpoints,
     ) -> None:
         run_config = context.run_config
-        self._context = context
         self._sync = sync
         self._status = status
-        assert sync.inbox.log is not None
-        self._log: FrameLog = sync.inbox.log
         self._checkpoints = checkpoints
         self._table = context.table
         self._store_directory = context.store_directory
@@ -70,6 +70,7 @@ class UnpacedLoop:
         self._status_deadline = 0
         self._wake_deadline = 0  # later, so that a grant usually comes first
         self._is_halted = False
+        self._is_checkpoint_due = False
         self._requested_time = 0  # a neighbor waits for the sync of the events before this time
         self._has_finished = False
         if run_config.speed is None:
@@ -85,13 +86,12 @@ class UnpacedLoop:
         while not clock.header[IS_CLOSING]:
             if sync.read_input():
                 self._begin_generation()
+            if self._is_checkpoint_due and not sync.node.has_crashed:
+                self._write_checkpoint()
             event_time = self._run_events()
             if sync.has_messages():
-                self._commits.note_emission()
                 sync.send_numbered_messages()
             can_run = self._report_times(event_time)
-            if self._log.buffered_size > _MAX_UNLOGGED_SIZE:
-                self._write_log()
             if sync.node.committer.is_write_due():
                 self._commits.write_commit(False)
             if self._exceeds_retained_limit() and not self._is_waiting_for_space:
@@ -121,8 +121,6 @@ class UnpacedLoop:
     def close(self) -> None:
         node = self._sync.node
         node.close(self._end_time if self.is_complete() else node.now)
-        if node.committer.ledger_prefix is not None:
-            node.committer.ledger_prefix.check_complete()
         self._status.write_status(self._end_time)
 
     def _run_events(self) -> int:
@@ -154,6 +152,8 @@ class UnpacedLoop:
     def _report_times(self, event_time: int) -> bool:
         """Return whether the event at `event_time` can run now."""
         sync = self._sync
+        if self._is_halted and (self._is_checkpoint_due or sync.is_blocked()):
+            return False  # a report would tell the coordinator that its step is done
         safe_time = sync.clock.safe_time
         end_time = self._end_time
         bound = event_time if event_time <= end_time else self._pacing_time
@@ -173,12 +173,14 @@ class UnpacedLoop:
         clock = self._sync.clock
         node = self._sync.node
         self._is_halted = clock.generation == clock.header[HALTED_GENERATION]
+        self._is_checkpoint_due = clock.generation == clock.header[CHECKPOINT_GENERATION]
         if self._is_halted:
             node.payloads.finish_moving()  # while the senders still run
-            self._write_log()
-        reached_times = self._table.reached_times
-        emitted_time = int(self._table.emitted_times[node.index])
-        reached_times[node.index] = max(int(reached_times[node.index]), node.now + 1, emitted_time)
+
+    def _write_checkpoint(self) -> None:
+        self._commits.write_commit(True)
+        self._checkpoints.write_checkpoint(self._sync)
+        self._is_checkpoint_due = False
 
     def _get_completed_time(self) -> int:
         """Return the time before which the node has run all its events."""
@@ -187,24 +189,15 @@ class UnpacedLoop:
             return sync.node.now + 1
         return min(sync.clock.safe_time, sync.inbox.get_next_time())
 
-    def _write_log(self) -> None:
-        self._log.write_chunk(min(self._get_completed_time(), self._pacing_time))
-        self._table.logged_times[self._sync.node.index] = self._log.end_time
-
     def _run_periodic_tasks(self, now: int) -> None:
         node, commits = self._sync.node, self._commits
         discard_pages_if_due(node.committer.store)
-        is_checkpoint_due = self._checkpoints.is_due(node)
-        if now >= self._commit_deadline or is_checkpoint_due:
+        if now >= self._commit_deadline:
             self._commit_deadline = now + self._commit_period - now % self._commit_period
-            self._write_log()
-            self._sync.outbox.drop_logged_messages()
             self._sync.outbox.close_idle_connections()
             commits.write_commit(False)
         elif self._is_waiting_for_space:
             commits.write_commit(False)
-        if is_checkpoint_due:
-            self._checkpoints.write_checkpoint(self._sync)
         commits.release_synced_commits()
         is_urgent = self._is_waiting_for_space or commits.get_unsynced_time() < self._requested_time
         self._is_waiting_for_space = self._is_waiting_for_space and self._exceeds_retained_limit()
@@ -219,7 +212,6 @@ class UnpacedLoop:
             # Recovery frees the extents of all released copies.
             return self._commits.confirm_all_releases()
         if not self._has_finished and self.is_complete():
-            self._write_log()
             if self._pacing_time == NEVER:
                 self._commits.write_commit(True)
                 self._has_finished = True
@@ -227,7 +219,6 @@ class UnpacedLoop:
             elif self._commits.confirm_all_releases():  # a paced node recovers from its store
                 self._has_finished = True
                 self._status.phase = PHASE_FINISHED
-                record_completion(self._context, self._log)
                 # Once the clock has started, the store cannot be recomputed.
                 check_store_location(self._store_directory, self._sync.node.committer.store)
                 self._status.phase = PHASE_RUNNING

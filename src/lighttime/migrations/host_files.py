@@ -60,7 +60,8 @@ def _record_collection(state: "HostState", assignment: "Assignment") -> None:
 
 def migrate_stop_file(state: "HostState") -> None:
     """Like `migrate_run_record`, take a stop by 0.1.0, which has no frame logs, for the end."""
-    if state.stop_path.exists() and not state.frame_directory.exists():
+    directories = (state.frame_directory, state.checkpoint_directory)
+    if state.stop_path.exists() and not any(map(Path.exists, directories)):
         assignment = state.read_assignment()
         layout = assignment and assignment.layout
         if layout and layout.speed is None and layout.epoch_format == UNRECORDED_EPOCH_FORMAT:

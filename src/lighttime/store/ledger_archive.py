@@ -37,9 +37,8 @@ def encode_chunks(segment: Segment) -> Iterator[bytes]:
     return starmap(encode_chunk, _group_rows(segment))
 
 
-def read_compressed_chunks(fd: int, archive_size: int) -> Iterator[bytearray]:
-    """Yield the verified zstd data of each chunk in the first `archive_size` bytes."""
-    offset = 0
+def read_compressed_chunks(fd: int, archive_size: int, offset: int = 0) -> Iterator[bytearray]:
+    """Yield the verified zstd data of each chunk from `offset` up to `archive_size`."""
     while offset < archive_size:
         size, checksum = _CHUNK_HEADER.unpack(read_range(fd, offset, _CHUNK_HEADER.size))
         start = offset + _CHUNK_HEADER.size

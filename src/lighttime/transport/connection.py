@@ -25,7 +25,7 @@ from lighttime.transport.sockets import (
     configure_socket,
 )
 from lighttime.transport.tls import TlsSession
-from lighttime.transport.zero_copy import RangeSender, is_peer_closed
+from lighttime.transport.zero_copy import RangeSender
 
 # Parts below this size are copied; larger parts are referenced until they are written.
 COPY_LIMIT: Final = 16384
@@ -99,8 +99,8 @@ class Connection:
     def send_parts(self, parts: tuple[MessagePart, ...]) -> None:
         """Like `send`. Without a key, a part of `COPY_LIMIT` bytes or more may be a PayloadRange.
 
-        It stays referenced until the peer has read it or the connection is closed. The receiver of
-        such a message must therefore discard it if `is_peer_closed`.
+        It stays referenced until the peer has read it or the connection is closed. The caller must
+        not reuse the range if the peer can still read it after that.
         """
         if not self.is_open:
             return
@@ -142,8 +142,8 @@ class Connection:
         self._read_buffer[: len(data)] = data
         self._parse_frames(len(data))
 
-    def is_peer_closed(self) -> bool:
-        return is_peer_closed(self._stream.fileno())
+    def fileno(self) -> int:
+        return self._stream.fileno()
 
     def close(self) -> None:
         """Close the socket and discard unsent data, without calling `on_close`."""

@@ -2,7 +2,6 @@
 
 import fcntl
 import os
-import select
 import termios
 from array import array
 from collections import deque
@@ -55,10 +54,3 @@ def measure_unread(fd: int) -> int:
     queued_size = array("i", [0])  # it includes the kernel's overhead
     fcntl.ioctl(fd, termios.TIOCOUTQ, queued_size)
     return queued_size[0]
-
-
-def is_peer_closed(fd: int) -> bool:
-    """Return whether the peer has closed socket `fd`, even if unread bytes remain."""
-    poller = select.poll()
-    poller.register(fd, select.POLLRDHUP)
-    return bool(poller.poll(0))

@@ -1,7 +1,6 @@
 """Starts, resumes and stops runs. A launcher is on neither the data path nor the time path."""
 
 import contextlib
-import shutil
 import subprocess
 import threading
 import time
@@ -198,8 +197,7 @@ class Launcher:
                 "have no mirrors and cannot move"
             )
         if manifest.is_audited:  # the directory may be read-only
-            state = HostState(self.run_directory, manifest.layout.run_id)
-            shutil.rmtree(state.frame_directory, ignore_errors=True)
+            HostState(self.run_directory, manifest.layout.run_id).delete_checkpoints()
             return
         self.start_time = time.monotonic() - max(0, time.time() - manifest.origin.start_time)
         with contextlib.ExitStack() as resources:
@@ -249,9 +247,8 @@ class Launcher:
                 resources.callback(lambda: monitor.deployment.close())
                 monitor.watch_run()
         manifest = self._read_manifest()
-        frame_directory = HostState(directory, manifest.layout.run_id).frame_directory
-        with ThreadPoolExecutor(1) as executor:  # deleting a week's frame logs takes seconds
-            executor.submit(shutil.rmtree, frame_directory, ignore_errors=True)
+        with ThreadPoolExecutor(1) as executor:  # deleting thousands of files takes time
+            executor.submit(HostState(directory, manifest.layout.run_id).delete_checkpoints)
             path, endpoints = directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True)
             retry_on_full_disk(directory, partial(write_record, path, endpoints))
             are_stores_unneeded = self._audit_run(directory)

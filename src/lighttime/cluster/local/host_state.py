@@ -9,6 +9,7 @@ import os
 import shutil
 import stat
 from collections.abc import Iterable
+from importlib.metadata import version
 from pathlib import Path
 from typing import Final
 
@@ -27,6 +28,12 @@ from lighttime.store.layout import encode_file_name, get_store_directory
 
 # A row of the status table is the node's `NodeContext.status`, then the supervisor's columns.
 STATUS_ERROR_COUNT: Final = context.STATUS_WIDTH
+STATUS_RESTART_COUNT: Final = STATUS_ERROR_COUNT + 1
+STATUS_EARLY_EXIT_COUNT: Final = STATUS_ERROR_COUNT + 2
+STATUS_EXIT_CAUSE: Final = STATUS_ERROR_COUNT + 3
+STATUS_FORK_TIME: Final = STATUS_ERROR_COUNT + 4  # `time.monotonic_ns()`; in a backoff, its end
+# Raise it when a build has other shared memory or messages than one with the same version number.
+_RUNTIME_REVISION: Final = 5
 _ROW_WIDTH: Final = context.STATUS_WIDTH + 8
 _SHARED_MEMORY_DIRECTORY: Final = "/dev/shm"
 _PROGRESS_FIELDS: Final = ("plan_time", "delivered_count", "delivered_bytes", "stored_bytes")
@@ -50,6 +57,9 @@ class NodeStatus(msgspec.Struct, array_like=True):
     is_paused: bool = False
     miss_count: int = 0
     creation_time: int = 0  # the latest of the bundles that the node recovered
+    restart_count: int = 0  # after its own unscripted exits, in this epoch
+    early_exit_count: int = 0  # consecutive exits soon after a start
+    exit_cause: int = 0  # of the last one; see `restarts.describe_exit_cause`
 
 
 def compute_initial_elapsed_time(nodes: list[NodeStatus], speed: float) -> int:
@@ -67,6 +77,11 @@ class StatusTable:
     def get_row(self, node: int) -> memoryview:
         return self._cells[node * _ROW_WIDTH : (node + 1) * _ROW_WIDTH]
 
+    def copy_supervisor_columns(self, source: "StatusTable") -> None:
+        if len(source._cells) == len(self._cells):
+            for column in range(STATUS_ERROR_COUNT, _ROW_WIDTH):
+                self._cells[column::_ROW_WIDTH] = source._cells[column::_ROW_WIDTH]
+
     def read_status(self, node: int) -> NodeStatus:
         row = self.get_row(node)
         return NodeStatus(
@@ -83,6 +98,9 @@ class StatusTable:
             error_count=row[STATUS_ERROR_COUNT],
             miss_count=row[context.STATUS_MISS_COUNT],
             creation_time=row[context.STATUS_CREATION_TIME],
+            restart_count=row[STATUS_RESTART_COUNT],
+            early_exit_count=row[STATUS_EARLY_EXIT_COUNT],
+            exit_cause=row[STATUS_EXIT_CAUSE],
         )
 
 
@@ -97,7 +115,8 @@ class HostState:
         self.log_directory = directory / "logs"
         self.mirror_directory = directory / "mirrors"
         self.capture_directory = directory / "pcap"
-        self.frame_directory = directory / "frames"
+        self.frame_directory = directory / "frames"  # of releases up to 0.4.0
+        self.checkpoint_directory = directory / "checkpoints"
         self.control_directory = directory / CONTROL_DIRECTORY_NAME
         self.assignment_path = self.control_directory / "assignment.json"
         self.active_path = self.control_directory / "active"  # exists while nodes should run
@@ -130,15 +149,13 @@ class HostState:
     def get_node_lock(self, node: int) -> ProcessLock:
         return ProcessLock(self.runtime_directory / f"node-{node}.process")
 
-    def get_completion_path(self, epoch: int, node: int) -> Path:
-        """Return the file that exists once `node` has finished the fast-forward of `epoch`."""
-        return self.control_directory / f"fast-forwarded-{epoch}-{node}"
-
     def get_release_path(self) -> Path:
         """Return the file that exists if a supervisor of this release made the shared memory."""
-        from lighttime.emulator.sync.frame_log import get_checksum_seed  # imports NumPy
+        return self.runtime_directory / f"release-{version('lighttime')}-{_RUNTIME_REVISION}"
 
-        return self.runtime_directory / f"release-{get_checksum_seed():x}"
+    def delete_checkpoints(self) -> None:
+        for directory in (self.checkpoint_directory, self.frame_directory):
+            shutil.rmtree(directory, ignore_errors=True)
 
     def is_located_at(self, path: Path) -> bool:
         """Return whether `path` leads to `directory`, which may be a result of `pin_directory`."""

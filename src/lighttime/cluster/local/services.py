@@ -1,15 +1,16 @@
 """The bodies of the processes that a supervisor forks."""
 
 import os
+import shutil
 import time
 from collections import Counter
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from itertools import chain
 from pathlib import Path
 from typing import Final
 
-from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.commit_extents import needs_old_disk_marker
 from lighttime.cluster.placement.layout import Assignment
@@ -18,7 +19,8 @@ from lighttime.cluster.placement.witnesses import (
     list_consulted_hosts,
     list_witness_hosts,
 )
-from lighttime.emulator.checkpoints import prepare_checkpoints
+from lighttime.emulator.checkpoints.config import CheckpointConfig, StateCodec, create_codec
+from lighttime.emulator.checkpoints.keeper import keep_checkpoints
 from lighttime.emulator.context import (
     STATUS_STOP,
     STATUS_WALL_ORIGIN,
@@ -35,10 +37,10 @@ from lighttime.emulator.node_process import run_node
 from lighttime.emulator.route_prefetch import count_prefetchers, prefetch_cost_tables
 from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
-from lighttime.emulator.sync.frame_log import sync_frame_directory
 from lighttime.emulator.sync.table import SyncTable
 from lighttime.plan.file_system import sync_path
 from lighttime.plan.memory import retain_freed_memory
+from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.file_io import create_directory, create_entry
@@ -54,8 +56,18 @@ _DISK_CHECK_TIMEOUT_S: Final = 5.0
 _DISK_CHECK_POLL_INTERVAL_S: Final = 0.05
 
 
+@cache
+def _load_input(directory: Path, key: bytes | None) -> tuple[RunConfig, StateCodec | None]:
+    """It is cached, so that a rollback forks the nodes at once."""
+    run_config = load_run_config(directory)
+    share_cost_tables(run_config.routing_tables)
+    EmulatedNode(run_config, 0, MemoryStore())  # fills the caches of the plan
+    is_unpaced = run_config.speed is None or run_config.fast_forward
+    return run_config, create_codec(run_config, directory, key) if is_unpaced else None
+
+
 class HostServices:
-    """Built once in the supervisor, so that all nodes share the replay's pages."""
+    """Built in the supervisor, so that all nodes share the replay's pages."""
 
     def __init__(self, state: HostState, assignment: Assignment, key: bytes | None) -> None:
         self._state = state
@@ -64,20 +76,41 @@ class HostServices:
         self._key = key
         if key is not None and has_mirror_server(self._layout):
             get_tls_context(key, is_client=True)
-        self._run_config = load_run_config(state.input_directory)
-        share_cost_tables(self._run_config.routing_tables)
-        EmulatedNode(self._run_config, 0, MemoryStore())  # fills the caches of the plan
-        self._shared_objects = prepare_checkpoints(self._run_config)
+        self._run_config, codec = _load_input(state.input_directory, key)
+        self._has_unpaced_part = self._run_config.speed is None or self._run_config.fast_forward > 0
+        self._checkpoints = self._configure_checkpoints(codec)
         self._table = SyncTable(state.runtime_directory, len(self._layout.node_hosts))
         self._routes = [
             node if host == self._host else self._table.coordinator
             for node, host in enumerate(self._layout.node_hosts)
         ]
-        if self._run_config.speed is None or self._run_config.fast_forward:
-            create_entry(state.frame_directory, create_directory)
+        if self._has_unpaced_part:
+            create_entry(state.checkpoint_directory, create_directory)
+            shutil.rmtree(state.frame_directory, ignore_errors=True)
+
+    def _configure_checkpoints(self, codec: StateCodec | None) -> CheckpointConfig:
+        layout, state = self._layout, self._state
+        count = len(layout.hosts)
+        hosts = [(self._host + 1 + offset) % count for offset in range(count if count > 1 else 0)]
+        return CheckpointConfig(
+            directory=state.checkpoint_directory,
+            runtime_directory=state.runtime_directory,
+            codec=codec,
+            nodes=layout.get_nodes(self._host),
+            store_directories=list(map(state.get_store_directory, layout.node_names)),
+            run_id=layout.run_id,
+            cluster_key=self._key,
+            addresses=[layout.get_address(h) for h in hosts if not layout.hosts[h].voter_only],
+            required_addresses=frozenset(
+                layout.get_address(h) for h in set(hosts) & set(layout.node_hosts) - {self._host}
+            ),
+        )
+
+    def can_roll_back(self) -> bool:
+        """Return whether the failure of a node or of the coordinator restarts all nodes."""
+        return self._has_unpaced_part and not self._has_left_fast_forward()
 
     def run_node(self, node: int, status: memoryview) -> None:
-        completion_path = self._state.get_completion_path(self._layout.epoch, node)
         run_node(
             NodeContext(
                 run_config=self._run_config,
@@ -87,15 +120,13 @@ class HostServices:
                 runtime_directory=self._state.runtime_directory,
                 capture_directory=self._state.capture_directory,
                 store_directory=self._state.get_store_directory(self._layout.node_names[node]),
-                frame_directory=self._state.frame_directory,
                 status=status,
                 open_store=partial(self._open_store, node, status),
                 is_store_disposable=self._is_store_disposable(node),
-                shared_objects=self._shared_objects,
+                checkpoints=self._checkpoints,
                 run_id=self._layout.run_id,
                 epoch=self._layout.epoch,
                 has_left_fast_forward=self._has_left_fast_forward(),
-                completion_path=completion_path if len(set(self._layout.node_hosts)) > 1 else None,
             )
         )
 
@@ -119,31 +150,35 @@ class HostServices:
             key=self._key,
             remote_addresses={host: layout.get_address(host) for host in hosts},
         )
+        statuses = self._state.restore_progress(map(NodeStatus, layout.get_nodes(self._host)))
         context = CoordinatorContext(
             run_config=self._run_config,
             host=self._host,
             node_hosts=layout.node_hosts,
             table=self._table,
-            frame_directory=self._state.frame_directory,
             status=status,
             open_mesh=partial(Mesh, config=mesh_config),
+            can_roll_back=self.can_roll_back,
+            writes_checkpoints=self._checkpoints.codec is not None,
+            reached_time=min(status.plan_time for status in statuses),
         )
         retain_freed_memory()
         Coordinator(context).schedule_nodes()
 
     def list_workers(self) -> list[tuple[str, Callable[[], None]]]:
-        """Return the name and body of each background process. No result depends on them."""
+        """Return the name and body of each background process. Each can restart by itself."""
         nodes = self._layout.get_nodes(self._host)
         part_count = count_prefetchers(self._run_config, len(os.sched_getaffinity(0)))
         prefetch_part = partial(
             prefetch_cost_tables, self._run_config, self._table.progress_times, nodes, part_count
         )
         workers: list[tuple[str, Callable[[], None]]] = [
-            ("prefetcher", partial(prefetch_part, part)) for part in range(part_count)
+            ("prefetcher", partial(prefetch_part, part))
+            for part in range(part_count if nodes else 0)
         ]
-        if self._run_config.speed is None or self._run_config.fast_forward:
+        if self._has_unpaced_part and (nodes or self._checkpoints.addresses):
             workers.append(
-                ("log-syncer", partial(sync_frame_directory, self._state.frame_directory))
+                ("checkpoint-keeper", partial(keep_checkpoints, self._checkpoints, self._table))
             )
         return workers
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from lighttime.emulator.checkpoint_period import read_period_variable
+from lighttime.emulator.checkpoints.period import read_period_variable
 
 
 class SupervisorRequest(msgspec.Struct, frozen=True):

@@ -1,7 +1,8 @@
 """The process that forks one host's nodes and restarts them when they die.
 
 It stays free of threads and of the analysis libraries, so that a fork is safe and cheap. Nodes
-outlive it: its successor finds them by their locks and adopts them.
+outlive it: its successor finds them by their locks and adopts them. Unless a clock paces the run,
+it restarts all of them if one dies.
 """
 
 import contextlib
@@ -25,6 +26,7 @@ import msgspec
 from lighttime.cluster.errors import DiskFullTimeoutError, RunError
 from lighttime.cluster.local.host_state import (
     STATUS_ERROR_COUNT,
+    STATUS_EXIT_CAUSE,
     HostState,
     StatusTable,
     compute_initial_elapsed_time,
@@ -40,12 +42,20 @@ from lighttime.cluster.local.process_lock import (
     kill_holders,
 )
 from lighttime.cluster.local.resources import raise_soft_limits
+from lighttime.cluster.local.restarts import (
+    ExitRecorder,
+    classify_error,
+    end_backoff_if_stable,
+    is_backing_off,
+    record_fork,
+)
 from lighttime.cluster.local.services import HostServices
 from lighttime.cluster.local.stack_dumps import enable_stack_dumps
 from lighttime.cluster.local.subprocesses import SupervisorRequest
 from lighttime.cluster.manifest import get_lock_path
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.cluster.placement.witnesses import has_mirror_server
+from lighttime.emulator.checkpoints.barrier import RollbackRequiredError
 from lighttime.emulator.context import (
     PHASE_CLOSED,
     PHASE_FINISHED,
@@ -59,10 +69,7 @@ from lighttime.emulator.context import (
     STATUS_WALL_ORIGIN,
     STATUS_WIDTH,
 )
-from lighttime.emulator.ledger_prefix import LedgerMismatchError
 from lighttime.emulator.node_process import warm_up
-from lighttime.emulator.recomputation import NewEpochRequiredError
-from lighttime.emulator.sync.frame_log import LostFramesError, get_checksum_seed
 from lighttime.plan.directory_pin import pin_directory, resolve_pinned_paths
 from lighttime.plan.huge_pages import remap_code_to_huge_pages
 from lighttime.store.errors import (
@@ -92,7 +99,7 @@ _LIBC: Final = ctypes.CDLL(None)
 _logger: Final = logging.getLogger(__name__)
 
 
-@dataclass
+@dataclass(eq=False)
 class Child:
     """A supervised process group."""
 
@@ -104,6 +111,7 @@ class Child:
     main: Callable[[], None]
     is_forked: bool = False  # this supervisor forked it and has not reaped it yet
     has_closed: bool = False
+    is_exit_recorded: bool = False  # it awaits the end of its backoff
 
 
 class _LogFormatter(logging.Formatter):
@@ -128,12 +136,20 @@ class Supervisor:
         has_table = state.has_runtime_directory() and state.table_path.exists()
         # Another release has other shared memory and messages, so its processes are replaced.
         release_path = state.get_release_path()
-        if not (has_table and release_path.exists() and self._has_live_processes()):
+        is_current = has_table and release_path.exists()
+        if is_current and self._has_live_processes() and not state.needs_restart():
+            self._table = StatusTable(state.table_path)
+        else:
+            previous_table = StatusTable(state.table_path) if is_current else None
             state.remove_runtime_directory()
             state.create_runtime_directory(node_count + 2)  # with mirror server and coordinator
+            self._table = StatusTable(state.table_path)
+            if previous_table is not None:
+                self._table.copy_supervisor_columns(previous_table)
             release_path.touch()
-        self._table = StatusTable(state.table_path)
-        services = HostServices(state, assignment, key)
+        self._exits = ExitRecorder()
+        self._is_rollback_due = False
+        services = self._services = HostServices(state, assignment, key)
         self._nodes = [self._describe_node(services, node) for node in self._node_indexes]
         self._children = list(self._nodes)
         row = self._table.get_row(node_count + 1)
@@ -145,19 +161,18 @@ class Supervisor:
             log_path=state.coordinator_log_path,
             main=partial(services.run_coordinator, row[:STATUS_WIDTH]),
         )
-        if self._nodes:
-            workers = [
-                Child(
-                    name=name,
-                    description=f"a {name}",
-                    lock=ProcessLock(state.runtime_directory / f"{name}-{index}.process"),
-                    row=memoryview(mmap.mmap(-1, row.nbytes)).cast("q"),
-                    log_path=state.supervisor_log_path,
-                    main=main,
-                )
-                for index, (name, main) in enumerate(services.list_workers())
-            ]
-            self._children[:0] = [self._coordinator, *workers]
+        workers = [
+            Child(
+                name=name,
+                description=f"a {name}",
+                lock=ProcessLock(state.runtime_directory / f"{name}-{index}.process"),
+                row=memoryview(mmap.mmap(-1, row.nbytes)).cast("q"),
+                log_path=state.supervisor_log_path,
+                main=main,
+            )
+            for index, (name, main) in enumerate(services.list_workers())
+        ]
+        self._children[:0] = [self._coordinator, *workers] if self._nodes else workers
         if has_mirror_server(self._layout):
             mirror_server = Child(
                 name="mirror-server",
@@ -182,16 +197,23 @@ class Supervisor:
                 if self._is_stop_due():
                     self._stop_nodes()
                 self._reap_children()
-                if state.needs_restart() or not state.is_located_at(path):
+                if not state.is_located_at(path):
                     return False
                 absent = [c for c in self._children if not c.is_forked and not c.has_closed]
-                self._fork_children(list(filter(self._prepare_restart, absent)))
+                due = [] if state.needs_restart() else list(filter(self._prepare_restart, absent))
                 if self._has_run_reached(PHASE_CLOSED):
                     break
+                if self._is_rollback_due:
+                    state.restart_path.touch()
+                if state.needs_restart():
+                    return False
+                self._fork_children(due)
                 self._start_clock()
                 if time.monotonic() >= snapshot_time:
                     snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
                     self._write_snapshot()
+                    for node in self._nodes:
+                        end_backoff_if_stable(node.row)
                 received = signal.sigtimedwait(_WAKE_SIGNALS, _POLL_INTERVAL_S)
                 if received is not None and received.si_signo == signal.SIGTERM:
                     return False
@@ -268,6 +290,7 @@ class Supervisor:
     def _reap_children(self) -> None:
         with contextlib.suppress(ChildProcessError):
             while result := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG):
+                self._exits.add_result(result)
                 if child := self._children_by_pid.pop(result.si_pid, None):
                     child.is_forked = False
                     if result.si_code != os.CLD_EXITED and result.si_status in _DEFECT_SIGNALS:
@@ -280,23 +303,37 @@ class Supervisor:
         pid = child.row[STATUS_PID]
         if child.lock.get_holder() is None:
             child.has_closed = child.row[STATUS_PHASE] == PHASE_CLOSED
-            if not child.has_closed and not (pid and self._state.read_failure()):
-                if pid:
-                    _logger.warning("restarting %s, whose pid %d died", child.description, pid)
-                if pid and child is self._coordinator and self._relays_paced_frames():
-                    # The frames that it lost change the result, so the nodes must record a restart.
-                    kill_holders([node.lock for node in self._nodes])
-                return True
+            if child.has_closed or (pid and self._state.read_failure()):
+                return False
+            if pid and not child.is_exit_recorded:
+                self._handle_exit(child, pid)
+            return not is_backing_off(child.row)
         elif not is_process_alive(pid) and child.row[STATUS_PID] == pid:
             # The main process died without naming a successor, and left others of its group.
             child.lock.signal_holder(signal.SIGKILL)
         return False
+
+    def _handle_exit(self, child: Child, pid: int) -> None:
+        if self._state.restart_path.exists():  # it may have requested that, and exited
+            return
+        self._reap_children()
+        child.is_exit_recorded = True
+        cause = self._exits.record_exit(child.row, pid)
+        _logger.warning("restarting %s, whose pid %d died (%s)", child.description, pid, cause)
+        is_stateful = child is self._coordinator or child in self._nodes
+        if is_stateful and self._services.can_roll_back():
+            self._is_rollback_due = True
+        elif child is self._coordinator and self._relays_paced_frames():
+            # The frames that it lost change the result, so the nodes must record a restart.
+            kill_holders([node.lock for node in self._nodes])
 
     def _relays_paced_frames(self) -> bool:
         return self._layout.speed is not None and len(self._nodes) < len(self._layout.node_names)
 
     def _fork_children(self, children: list[Child]) -> None:
         for child in children:
+            child.is_exit_recorded = False
+            record_fork(child.row)
             child.row[STATUS_STEP_COUNT] = 0
             child.row[STATUS_PHASE] = PHASE_STARTING
             child.row[STATUS_PROGRESS_TIME] = time.monotonic_ns()
@@ -320,19 +357,11 @@ class Supervisor:
                 signal.signal(signal.SIGUSR1, signal.SIG_IGN)
                 signal.pthread_sigmask(signal.SIG_SETMASK, ())
                 child.main()
-        except LostFramesError as error:
+        except RollbackRequiredError as error:
             self._state.restart_path.touch()
             _logger.warning("restarting all nodes of the host: %s", error)
-        except NewEpochRequiredError as error:
-            self._state.record_failure(
-                f"{child.description}: {error}; `lighttime resume` recovers all nodes together"
-            )
-        except LedgerMismatchError as error:
-            self._state.record_failure(
-                f"{child.description} cannot be recomputed: {error}; its neighbors have acted on "
-                "the stored history, so start a new run"
-            )
         except StoreError as error:
+            child.row[STATUS_EXIT_CAUSE] = classify_error(error)
             if isinstance(error, FencedError | DiskFullError | RolledBackStoreError):
                 self._state.record_failure(f"{child.description}: {error}")
             elif child.row[STATUS_PHASE] == PHASE_STARTING or not isinstance(
@@ -341,6 +370,7 @@ class Supervisor:
                 self._count_error(child, f"{type(error).__name__}: {error}")
             _logger.error("%s: %s", type(error).__name__, error)
         except Exception as error:
+            child.row[STATUS_EXIT_CAUSE] = classify_error(error)
             self._count_error(child, f"{type(error).__name__}: {error}")
             _logger.exception("%s failed", child.description)
         finally:
@@ -389,7 +419,6 @@ def _supervise_directory(state: HostState, path: Path, key: bytes | None) -> Non
         while not is_over and state.needs_restart():
             if not state.table_path.exists():
                 _logger.warning("restarting all processes: %s was deleted", state.table_path)
-            state.remove_runtime_directory()
             is_over = Supervisor(state, assignment, key).supervise_children(path)
     except Exception as error:
         state.record_failure(f"the supervisor failed: {error}; see {state.supervisor_log_path}")
@@ -405,7 +434,6 @@ def _supervise_directory(state: HostState, path: Path, key: bytes | None) -> Non
 if __name__ == "__main__":
     os.chdir("/")
     warm_up()
-    get_checksum_seed()
     remap_code_to_huge_pages()
     if encoded_request := sys.stdin.buffer.read():
         supervise_host(msgspec.msgpack.decode(encoded_request, type=SupervisorRequest))

@@ -5,6 +5,7 @@ from typing import Final, NoReturn
 
 import numpy as np
 
+from lighttime.emulator.checkpoints.barrier import CheckpointBarrier, have_nodes_reported
 from lighttime.emulator.context import STATUS_STOP, CoordinatorContext
 from lighttime.emulator.sync.host_exchange import HostExchange
 from lighttime.emulator.sync.lookahead import build_contact_graph
@@ -13,7 +14,6 @@ from lighttime.emulator.sync.scheduler import (
     BUSY_COUNT,
     GRANT_COUNT,
     OPEN_GENERATION,
-    PASS_COUNT,
     UNREPORTED_COUNT,
     create_schedule,
     run_scheduler,
@@ -22,7 +22,6 @@ from lighttime.emulator.sync.slot_control import SlotControl, choose_spin_time, 
 from lighttime.emulator.sync.table import (
     CAN_SPIN,
     GENERATION,
-    HALTED_GENERATION,
     HAS_INPUT,
     IS_CLOSING,
     SLOWEST_NODE,
@@ -38,7 +37,7 @@ _NETWORK_POLL_PERIOD: Final = 100_000
 
 
 class Coordinator:
-    """It keeps no state that a successor cannot rebuild from the nodes and the other hosts."""
+    """In a paced run, a successor rebuilds its state from the nodes and the other hosts."""
 
     def __init__(self, context: CoordinatorContext) -> None:
         table = self._table = context.table
@@ -48,18 +47,20 @@ class Coordinator:
         is_local = np.array(context.node_hosts) == context.host
         self._schedule = create_schedule(table, np.flatnonzero(is_local).tolist())
         self._graph = build_contact_graph(context.run_config, is_local)
+        self._barrier = (
+            CheckpointBarrier(context, self._schedule) if context.can_roll_back() else None
+        )
         self._exchange: HostExchange | None = None
         if not is_local.all():
             self._exchange = HostExchange(
-                context, self._schedule, loop, self._sleeper, self._has_caught_up
+                context, self._schedule, loop, self._sleeper, self._barrier
             )
-        # Nodes resend their lost frames once per generation, so the socket must exist by now.
         table.header[GENERATION] += 1
         is_paced = context.run_config.speed is not None
         self._slots = SlotControl(table, len(self._schedule.nodes), is_paced)
         self._spin_time = choose_spin_time(len(context.node_hosts), _SPIN_TIME)
-        self._opening_pass_count = 0  # `PASS_COUNT` when the open generation was opened
-        self._passed_time = 0  # the highest `bounds` that all nodes have had in that generation
+        self._passed_time = 0  # the highest `bounds` that all nodes have had
+        self._is_stopping = False  # the nodes have been halted in order to close
 
     def schedule_nodes(self) -> NoReturn:
         status_time = 0
@@ -69,6 +70,8 @@ class Coordinator:
                 self._open_generation()
             else:
                 self._serve_hosts(self._exchange)
+            if not self._is_open():
+                self._advance_barrier()
             if time.monotonic_ns() >= status_time:
                 status_time = time.monotonic_ns() + _STATUS_PERIOD
                 self._publish_progress()
@@ -77,6 +80,7 @@ class Coordinator:
                     self._slots.update_slots(count_runnable_tasks(), int(counters[BUSY_COUNT]))
                 if self._status[STATUS_STOP]:
                     self._stop_nodes()
+                self._advance_barrier()
 
     def _run_scheduler(self, duration: int) -> None:
         descriptor = self._sleeper.wake_descriptor
@@ -87,11 +91,14 @@ class Coordinator:
         return bool(self._schedule.counters[OPEN_GENERATION] == self._table.header[GENERATION])
 
     def _open_generation(self) -> None:
-        if not self._is_open() and not self._table.has_halted():
-            counters = self._schedule.counters
-            counters[OPEN_GENERATION] = self._table.header[GENERATION]
-            self._opening_pass_count = int(counters[PASS_COUNT])
-            self._passed_time = 0
+        is_starting = self._barrier is not None and self._barrier.is_starting()
+        if not self._is_open() and not self._table.has_halted() and not is_starting:
+            self._schedule.counters[OPEN_GENERATION] = self._table.header[GENERATION]
+
+    def _advance_barrier(self) -> None:
+        if self._barrier is not None:
+            has_frames = self._exchange is None or self._exchange.has_delivered_frames()
+            self._barrier.advance_step(self._passed_time, has_frames)
 
     def _serve_hosts(self, exchange: HostExchange) -> None:
         counters = self._schedule.counters
@@ -100,11 +107,14 @@ class Coordinator:
         self._run_scheduler(_NETWORK_POLL_PERIOD if counters[BUSY_COUNT] else 0)
         is_busy = bool(counters[BUSY_COUNT])
         has_sent = exchange.send_output(is_busy, self._graph.bounds)
-        self._sleeper.poll_loop(0 if is_busy or has_sent else _STATUS_PERIOD)
+        timeout = _STATUS_PERIOD if self._is_open() else MILLISECOND
+        self._sleeper.poll_loop(0 if is_busy or has_sent else timeout)
 
     def _publish_progress(self) -> None:
         schedule = self._schedule
         self._table.progress_times[:] = self._graph.bounds
+        # A bound falls again when its node reads a passive frame.
+        self._passed_time = max(self._passed_time, int(self._graph.bounds[schedule.nodes].min()))
         schedule.header[WAKE_COUNT] = schedule.counters[GRANT_COUNT]
         is_unreported = schedule.generations[schedule.nodes] != schedule.header[GENERATION]
         schedule.header[SLOWEST_NODE] = (
@@ -114,25 +124,16 @@ class Coordinator:
         )
 
     def _stop_nodes(self) -> None:
-        """Halt the unpaced nodes, and let them close once all have written their frame logs."""
+        """Halt the unpaced nodes, and let them close once all have halted."""
         header = self._table.header
-        if header[IS_CLOSING] or self._schedule.counters[UNREPORTED_COUNT]:
+        if header[IS_CLOSING] or not have_nodes_reported(self._schedule):
             return
-        if header[GENERATION] == header[HALTED_GENERATION]:
+        if self._is_stopping and self._table.has_halted():
             header[IS_CLOSING] = 1
             for node in self._schedule.nodes.tolist():
                 self._sleeper.wake_process(node, HAS_INPUT)
-        elif self._has_caught_up() and (
-            not self._exchange or self._exchange.have_hosts_caught_up()
+        elif self._is_open() and (
+            self._barrier is None or self._barrier.leave_barrier(self._passed_time)
         ):
-            header[HALTED_GENERATION] = header[GENERATION] + 1
-            header[GENERATION] += 1
-
-    def _has_caught_up(self) -> bool:
-        """Return whether recomputed nodes have emitted every frame that another has processed."""
-        schedule = self._schedule
-        if not self._is_open() or schedule.counters[PASS_COUNT] == self._opening_pass_count:
-            return False  # `bounds` are those of an earlier generation
-        # A bound falls again when its node reads a passive frame.
-        self._passed_time = max(self._passed_time, int(self._graph.bounds[schedule.nodes].min()))
-        return self._passed_time >= int(self._table.reached_times.max())
+            self._is_stopping = True
+            self._table.begin_generation(is_halted=True)

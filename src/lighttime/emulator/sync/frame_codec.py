@@ -101,7 +101,6 @@ def _write_pieces(writer: BytesWriter, pieces: PayloadPieces) -> None:
     if pieces.stream is not None:
         write_i64_le(writer, pieces.stream[0])
         write_i64_le(writer, pieces.stream[1])
-    write_i64_le(writer, pieces.connection_time)
 
 
 def _write_ranges(writer: BytesWriter, bounds: list[int]) -> None:
@@ -204,7 +203,6 @@ class FrameReader:
             self._read_byte() > 0,
             self._read_byte() > 0,
             (self._read_i64(), self._read_i64()) if self._read_byte() else None,
-            self._read_i64(),
         )
 
     def _read_ranges(self) -> list[int]:

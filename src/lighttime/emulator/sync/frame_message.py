@@ -1,11 +1,7 @@
 """The message that carries frames from one node process to another.
 
 A message is a header, the encoded frames, and their payload bytes. The first two are its
-*descriptor*. A message that is resent or replayed consists of its descriptor only.
-
-A failure explains the missing bytes only if it ended the connection that had them. A descriptor
-therefore has that connection's *connection time*: the `time.monotonic_ns()` before the attempt to
-open it. Its recipient accepts the loss only if it began to listen after that time.
+*descriptor*.
 """
 
 from typing import Final
@@ -23,10 +19,7 @@ from lighttime.store.interface import MessagePart, PayloadRange
 UNNUMBERED: Final = -1
 # The active time of frames that cause no output. Their receiver reads them at its next grant.
 PASSIVE: Final = NEVER - 1
-# The connection time of a message whose loss is already explained. One with its bytes has NEVER.
-EXPLAINED: Final = 0
-HEADER_SIZE: Final = 56
-_CONNECTION_TIME_OFFSET: Final = 48
+HEADER_SIZE: Final = 32
 _SIZE_OFFSET: Final = 8  # of the descriptor size in the header
 # Copying a message of up to this size is faster than slicing its view.
 _MAX_COPIED_SIZE: Final = 2048
@@ -53,11 +46,8 @@ class MessageHeader:
         self.frame_count: int = read_i32_le(descriptor, 12)
         # Of the first frame, among all from `sender` to `receiver`.
         self.sequence: int = read_i64_le(descriptor, 16)
-        self.earliest_time: int = read_i64_le(descriptor, 24)
-        self.latest_time: int = read_i64_le(descriptor, 32)
         # Of the earliest frame that may cause an output.
-        self.active_time: int = read_i64_le(descriptor, 40)
-        self.connection_time: int = read_i64_le(descriptor, _CONNECTION_TIME_OFFSET)
+        self.active_time: int = read_i64_le(descriptor, 24)
 
     def decode_frames(self) -> list[Frame]:
         reader = FrameReader(self.descriptor, HEADER_SIZE)
@@ -71,7 +61,6 @@ class OutboundMessage:
         self.receiver = receiver
         self.emission_time = emission_time
         self.earliest_time = NEVER
-        self.latest_time = 0
         self.active_time = PASSIVE
         self.frames: list[Frame] = []
         self.payloads: list[MessagePart] = []
@@ -82,7 +71,6 @@ class OutboundMessage:
         self.frames.append(frame)
         time: int = frame.time
         self.earliest_time = min(self.earliest_time, time)
-        self.latest_time = max(self.latest_time, time)
         if not is_passive(frame.batch):
             self.active_time = min(self.active_time, time)
         size = 0
@@ -105,28 +93,9 @@ class OutboundMessage:
         write_i32_le(writer, 0)  # the size
         write_i32_le(writer, len(self.frames))
         write_i64_le(writer, sequence)
-        write_i64_le(writer, self.earliest_time)
-        write_i64_le(writer, self.latest_time)
         write_i64_le(writer, self.active_time)
-        write_i64_le(writer, NEVER)
         for frame in self.frames:
             write_frame(writer, frame)
         for index in range(4):
             writer[_SIZE_OFFSET + index] = len(writer) >> 8 * index & 0xFF
         return writer.getvalue()
-
-
-def replace_connection_time(descriptor: bytes, connection_time: int) -> bytes:
-    field = connection_time.to_bytes(HEADER_SIZE - _CONNECTION_TIME_OFFSET, "little")
-    return descriptor[:_CONNECTION_TIME_OFFSET] + field + descriptor[HEADER_SIZE:]
-
-
-def split_descriptors(data: bytes) -> list[memoryview]:
-    """Split the concatenation of descriptors."""
-    descriptors = []
-    remaining = memoryview(data)
-    while remaining:
-        size = MessageHeader(remaining).descriptor_size
-        descriptors.append(remaining[:size])
-        remaining = remaining[size:]
-    return descriptors

@@ -44,7 +44,6 @@ class ContactGraph(NamedTuple):
     queue: IntArray
     event_times: IntArray  # the input of the last search
     relaxed_times: IntArray
-    complete_times: IntArray  # an input, by node: it has received all earlier frames
     # The results, by node:
     bounds: IntArray  # it has no earlier event
     safe_times: IntArray  # no earlier frame for it is still to be emitted
@@ -84,7 +83,6 @@ def create_graph(contacts: IntArray, node_count: int) -> ContactGraph:
         event_times=create_array(node_count),
         queue=create_array(1 << node_count.bit_length()),
         relaxed_times=create_array(node_count),
-        complete_times=create_array(node_count),
         bounds=create_array(node_count),
         safe_times=create_array(node_count),
     )
@@ -158,7 +156,6 @@ def compute_safe_times(graph: ContactGraph, event_times: IntArray) -> int:
     """
     state, edges, offsets, queue = graph.state, graph.edges, graph.offsets, graph.queue
     bounds, safe_times, relaxed_times = graph.bounds, graph.safe_times, graph.relaxed_times
-    complete_times = graph.complete_times
     earliest = NEVER
     for node in range(len(bounds)):
         earliest = min(earliest, event_times[node])
@@ -190,8 +187,8 @@ def compute_safe_times(graph: ContactGraph, event_times: IntArray) -> int:
                 arrival = _get_arrival(edges, edge, time)
                 target = np.uint64(edges[edge, _TARGET])
                 safe_times[target] = min(safe_times[target], arrival)
-                if arrival < bounds[target] and complete_times[target] < bounds[target]:
-                    bounds[target] = max(arrival, complete_times[target])
+                if arrival < bounds[target]:
+                    bounds[target] = arrival
                     if relaxed_times[target] >= 0:
                         relaxed_times[target] = -1
                         queue[tail & mask] = target
@@ -230,7 +227,7 @@ def raise_safe_times(graph: ContactGraph, event_times: IntArray) -> bool:
         node = queue[head & mask]
         head += 1
         previous_time = bounds[node]
-        time = min(event_times[node], limit, max(safe_times[node], graph.complete_times[node]))
+        time = min(event_times[node], limit, safe_times[node])
         relaxed_times[node] = bounds[node] = time
         if time == previous_time:
             continue

@@ -26,12 +26,9 @@ class Round(msgspec.Struct, array_like=True, tag=0):
 
     number: int
     unsynced_time: int = 0  # the least of the host's `SyncTable.unsynced_times`
-    replay_time: int = 0  # `SyncTable.get_replay_time` of the host's nodes
     event_times: bytes = b""  # of the host's nodes, in ascending order of node
     receivers: bytes = b""
     frame_times: bytes = b""
-    # The host's nodes may have to repeat events whose frames other nodes have processed.
-    is_behind: bool = False
 
 
 class Rounds:
@@ -53,35 +50,19 @@ class Rounds:
         self._last_blank_number = 0
         self._latest_numbers = dict.fromkeys(host_nodes, -1)
         self._received: dict[int, dict[int, Round]] = {}  # by number, then by host
-        self.behind_hosts: set[int] = set()  # according to their last rounds
-        self._last_behind_number = 0
 
-    def reconnect_host(self, host: int, number: int, logged_times: IntArray) -> None:
-        """Note a new connection to `host`, whose last round is `number`.
-
-        Frames before the `logged_times` of its nodes are duplicates and cause no event, so a host
-        that is recomputed needs no round per lookahead to catch up.
-        """
-        self._graph.complete_times[self._host_nodes[host]] = logged_times
+    def reconnect_host(self, number: int) -> None:
+        """Note a new connection to a host whose last round is `number`."""
         latest_number = max(self.sent.number, number)
         self._last_blank_number = max(self._last_blank_number, latest_number + _BLANK_ROUND_COUNT)
 
     def receive_round(self, host: int, message: Round) -> None:
         self._latest_numbers[host] = max(self._latest_numbers[host], message.number)
-        if message.is_behind:
-            self.behind_hosts.add(host)
-            self._last_behind_number = max(self._last_behind_number, message.number)
-        else:
-            self.behind_hosts.discard(host)
         if message.event_times:
             self._received.setdefault(message.number, {})[host] = message
 
     def is_complete(self) -> bool:
         return min(self._latest_numbers.values()) >= self.sent.number
-
-    def have_hosts_caught_up(self) -> bool:
-        """Return whether all hosts have sent a round after the last one in which any was behind."""
-        return min(self.sent.number, *self._latest_numbers.values()) > self._last_behind_number
 
     def is_next_round_blank(self) -> bool:
         return self._get_next_number() <= self._last_blank_number
@@ -113,18 +94,15 @@ class Rounds:
         nodes, bounds = self.remote_nodes, self._schedule.reported_bounds
         bounds[nodes] = np.maximum(bounds[nodes], self._graph.bounds[nodes])
 
-    def start_round(self, message: Round, min_event_time: int) -> Round | None:
-        """Return the blank `message` with its number and times, or None if no round is due.
-
-        It must follow all posted frames.
-        """
+    def start_round(self, unsynced_time: int) -> Round | None:
+        """Return the next round, which must follow all posted frames, or None if none is due."""
         schedule = self._schedule
-        message.number = self._get_next_number()
+        message = Round(self._get_next_number(), unsynced_time)
         receivers = self.remote_nodes[schedule.posted_times[self.remote_nodes] < NEVER]
         if not self.is_next_round_blank():
             frame_times = np.minimum(schedule.posted_times, schedule.granted_times)
             event_times = np.minimum(schedule.reported_bounds, frame_times)[schedule.nodes]
-            message.event_times = np.maximum(event_times, min_event_time).tobytes()
+            message.event_times = event_times.tobytes()
             message.receivers = receivers.tobytes()
             message.frame_times = schedule.posted_times[receivers].tobytes()
             previous = msgspec.structs.replace(self.sent, number=message.number)
@@ -133,8 +111,6 @@ class Rounds:
         schedule.posted_times[receivers] = NEVER
         self.sent = message
         self._is_applied = False
-        if message.is_behind:
-            self._last_behind_number = max(self._last_behind_number, message.number)
         return message
 
     def _get_next_number(self) -> int:

@@ -7,11 +7,10 @@ from lighttime.emulator.channel import MAX_FRAME_SIZE
 from lighttime.emulator.context import NodeContext
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.batch_receiver import BatchReceiver
-from lighttime.emulator.sync.frame_log import FrameLog
-from lighttime.emulator.sync.frame_message import EXPLAINED, UNNUMBERED, OutboundMessage
+from lighttime.emulator.sync.frame_message import UNNUMBERED, OutboundMessage
 from lighttime.emulator.sync.inbox import Inbox
 from lighttime.emulator.sync.node_clock import NodeClock
-from lighttime.emulator.sync.outbox import Outbox, RetainedMessage
+from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.slot_control import choose_spin_time
 from lighttime.emulator.sync.table import CAN_SPIN, HAS_INPUT, MAX_POST_COUNT
 from lighttime.plan.constants import NEVER
@@ -25,21 +24,21 @@ _MIN_EAGER_SIZE: Final = 256_000
 # After a wait shorter than this many wall nanoseconds, a node polls as long before it sleeps.
 _SPIN_TIME: Final = 50_000
 
-# The inbox with its node, the number of frames sent to each receiver, and the retained messages.
-SavedState = tuple[Inbox, dict[int, int], list[RetainedMessage]]
-
 
 class Synchronizer:
-    def __init__(self, context: NodeContext, node: EmulatedNode, log: FrameLog | None) -> None:
+    """With `is_recovered`, the node of a paced run has started from its store."""
+
+    def __init__(self, context: NodeContext, node: EmulatedNode, is_recovered: bool) -> None:
+        self.is_recovered = is_recovered
         self.node = node
         self.loop = EventLoop()
         self.clock = NodeClock(context.table, context.node, self.loop)
-        self.inbox = Inbox(node, log, context.run_config.speed is not None)
+        self.inbox = Inbox(node, is_recovered, context.run_config.speed is not None)
         self.outbox = Outbox(self.clock, self.loop, context.routes)
         self._receiver: BatchReceiver | None = None
         self._messages: dict[int, OutboundMessage] = {}  # by receiver
         self._full_messages: list[OutboundMessage] = []  # each precedes one of `_messages`
-        self._frame_counts: dict[int, int] = {}  # by receiver
+        self.frame_counts: dict[int, int] = {}  # of the numbered frames, by receiver
         self._unposted_time = NEVER  # the earliest emission of the frames in `outbox.posts`
         self._spin_time = 0
         self._max_spin_time = choose_spin_time(len(context.routes), _SPIN_TIME)
@@ -47,16 +46,6 @@ class Synchronizer:
     def replace_node(self, node: EmulatedNode) -> None:
         """Continue with the incarnation that follows a scripted crash."""
         self.node = self.inbox.node = node
-
-    def export_state(self) -> SavedState:
-        """Return what a checkpoint keeps. All emitted frames must have been sent."""
-        return self.inbox, self._frame_counts, self.outbox.retained
-
-    def import_state(self, state: SavedState) -> None:
-        self.inbox, self._frame_counts, self.outbox.retained = state
-        self.inbox.listen_time = NEVER
-        for message in self.outbox.retained:
-            message.connection_time = EXPLAINED
 
     def join_host(self) -> None:
         directory, inbox = self.clock.table.directory, self.inbox
@@ -67,7 +56,6 @@ class Synchronizer:
             inbox.receive_message,
             inbox.receive_small_message,
         )
-        self.inbox.listen_time = monotonic_ns()
         self.clock.join_host()
 
     def read_input(self) -> bool:
@@ -78,10 +66,6 @@ class Synchronizer:
             assert self._receiver is not None
             self._receiver.receive_messages()
         self.clock.safe_time = safe_time
-        if is_new_generation:
-            self.outbox.resend_lost_messages()
-            if self.outbox.posts and self.outbox.retained:
-                self._unposted_time = 0
         return is_new_generation
 
     def collect_frames(self) -> int:
@@ -108,19 +92,11 @@ class Synchronizer:
             messages, self._full_messages = self._full_messages + messages, []
         return messages
 
-    def number_message(self, message: OutboundMessage) -> RetainedMessage:
-        sequence = self._frame_counts.get(message.receiver, 0)
-        self._frame_counts[message.receiver] = sequence + len(message.frames)
-        descriptor = message.encode_descriptor(self.node.index, sequence)
-        return RetainedMessage(
-            message.receiver, message.active_time, message.latest_time, descriptor
-        )
-
     def send_numbered_messages(self) -> None:
         for message in self.take_messages():
-            retained = self.number_message(message)
-            self._send_message(message, retained.descriptor)
-            self.outbox.retain_message(retained)
+            sequence = self.frame_counts.get(message.receiver, 0)
+            self.frame_counts[message.receiver] = sequence + len(message.frames)
+            self._send_message(message, message.encode_descriptor(self.node.index, sequence))
 
     def send_unnumbered_message(self, message: OutboundMessage) -> None:
         message.active_time = message.earliest_time  # its delay in wall time is measured

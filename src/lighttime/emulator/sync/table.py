@@ -14,9 +14,6 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import NEVER
-from lighttime.plan.model import IntArray
-
 WORD_SIZE: Final = 8
 
 # The first cache line of a row, which other processes write.
@@ -46,17 +43,23 @@ REPORT_EMPTY: Final = 0
 REPORT_FULL: Final = 1
 REPORT_AWAITED: Final = 2  # full, and the node must be woken to write the next report
 
-# Indexes into `SyncTable.header`, which only the coordinator writes.
-# A generation begins whenever a process starts. Nothing is granted until every node has resent
-# the messages that this process may have lost, and has reported in the new generation.
+# Indexes into `SyncTable.header`. The coordinator writes all but SAVED_COUNT.
+# A generation begins whenever a process starts, and at each step of a checkpoint or a stop. Nothing
+# is granted until every node has read its sockets, and has reported in the new generation.
 GENERATION: Final = 0
-HALTED_GENERATION: Final = 1  # in this generation, nodes run no event and flush their frame logs
+HALTED_GENERATION: Final = 1  # in this generation, nodes run no event
 IS_CLOSING: Final = 2  # 1 once all nodes have halted
 CAN_SPIN: Final = 3  # 1 if the machine has idle cores, on which processes may poll
+CHECKPOINT_GENERATION: Final = 4  # in this halted generation, each node writes the checkpoint
+# The `CheckpointId` that the nodes restore or write; the token is 0 until the hosts have chosen.
+CHECKPOINT_NUMBER: Final = 5
+CHECKPOINT_TOKEN: Final = 6
 SLOWEST_NODE: Final = 8
 WAKE_COUNT: Final = 9  # the grants, without extensions for queued nodes; for benchmarks
+WRITTEN_COUNT: Final = 14  # of the checkpoints that the nodes have restored or written
+SAVED_COUNT: Final = 15  # of those that the checkpoint keeper has synced and copied
 _HEADER_WIDTH: Final = 16
-_ARRAY_COUNT: Final = 12
+_ARRAY_COUNT: Final = 5
 
 # Columns of `SyncTable.slots`; see `dispatch`. Slot numbers start at 1.
 MAX_SLOT_COUNT: Final = 256
@@ -93,27 +96,18 @@ class SyncTable:
         # Other nodes rely on no incarnation of the node emitting a new frame before this time.
         self.promised_times = arrays[1]
         self.start_times = arrays[2]  # where the node last recovered from its store
-        self.reached_times = arrays[3]  # exceeds all its events before the last generation
-        self.logged_times = arrays[4]  # all earlier frames for the node are in a frame log
-        self.unsynced_times = arrays[5]  # the node's earliest commit point that is not synced
-        self.progress_times = arrays[6]  # the node has no earlier event left; for `status` only
-        self.connection_counts = arrays[7]  # of a remote node: connections to its host so far
-        self.emitted_times = arrays[8]  # exceeds the events in which any incarnation sent frames
-        self.unlogged_times = arrays[9]  # its earlier frames follow from the node's frame log
-        self.remote_replay_times = arrays[10]  # of a remote node: its host's `get_replay_time`
-        self.has_logged_time = arrays[11]  # 1 once the node's frame log has been opened
+        self.unsynced_times = arrays[3]  # the node's earliest commit point that is not synced
+        self.progress_times = arrays[4]  # the node has no earlier event left; for `status` only
+
+    def begin_generation(self, *, is_halted: bool) -> None:
+        if is_halted:
+            self.header[HALTED_GENERATION] = self.header[GENERATION] + 1
+        self.header[GENERATION] += 1
 
     def has_halted(self) -> bool:
-        """Return whether the unpaced nodes of this host run no further event."""
+        """Return whether the unpaced nodes of this host run no event in this generation."""
         header = self.header
         return bool(header[IS_CLOSING] or header[GENERATION] == header[HALTED_GENERATION])
-
-    def get_replay_time(self, nodes: IntArray) -> int:
-        """Return a time before which the frame logs of local `nodes` reproduce all their output."""
-        logged_times = self.logged_times[nodes]
-        is_ahead = self.emitted_times[nodes] > logged_times
-        times = np.maximum(logged_times, self.unlogged_times[nodes])
-        return int(times.min(where=is_ahead, initial=NEVER))
 
     def open_wake_socket(self, row: int) -> socket.socket:
         """Return the socket that wakes the process of `row`, and with which it wakes others."""

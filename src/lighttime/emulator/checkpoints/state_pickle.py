@@ -2,6 +2,7 @@
 
 Classes need no code for it. Their attributes must not be closures, open files, `Final`, or a `vec`
 of other items than `i64`; such a class needs `__reduce__`. No result may depend on a set's order.
+A pickle can come from another host, so it can name only the classes of `_is_allowed_global`.
 """
 
 import ctypes
@@ -12,7 +13,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import is_dataclass
 from functools import cache, partial
 from itertools import islice
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any, Final
 
 import msgspec
@@ -24,10 +25,27 @@ from numpy.typing import NDArray
 
 from lighttime.emulator.pattern import get_pad
 from lighttime.scenario.run_config import RunConfig
+from lighttime.store.disk import DiskStore
+from lighttime.store.memory import MemoryStore
 
 # Any other package is a plugin's, and may have state outside the object graph.
 _PACKAGES: Final = frozenset(["lighttime", "numpy", "msgspec", *sys.stdlib_module_names])
 _STATE_MODULES: Final = tuple(f"lighttime.{name}." for name in ("plan", "protocol", "emulator"))
+_CLASS_MODULES: Final = (
+    *_STATE_MODULES[:2],
+    *(f"lighttime.{name}" for name in ("ledger.writer", "scenario.")),
+)
+# The top-level modules of `emulator` have the node's state, and its packages have services.
+_EMULATOR_PACKAGE: Final = "lighttime.emulator"
+_LIBRARY_GLOBALS: Final = frozenset(
+    [
+        *(("builtins", name) for name in ("dict", "int", "list", "range", "set", "slice", "tuple")),
+        *(("collections", name) for name in ("Counter", "OrderedDict", "defaultdict", "deque")),
+        ("functools", "partial"),
+        ("numpy", "dtype"),
+        ("numpy._core.multiarray", "scalar"),
+    ]
+)
 _UNSHARED_TYPES: Final = (
     int,
     float,
@@ -139,12 +157,18 @@ def _get_address(buffer: Any) -> int:
     return int(array.ctypes.data)
 
 
+def _view_buffer(shape: tuple[int, ...], dtype: Any, *arguments: Any) -> NDArray[Any]:
+    if np.dtype(dtype).hasobject:
+        raise pickle.UnpicklingError(f"an array of {dtype} would take its bytes for pointers")
+    return np.ndarray(shape, dtype, *arguments)
+
+
 def _create_array(data: bytes, shape: tuple[int, ...], dtype: Any, order: Any) -> NDArray[Any]:
-    return np.ndarray(shape, dtype, data, order=order).copy(order)
+    return _view_buffer(shape, dtype, data, 0, None, order).copy(order)
 
 
 def _create_view(layout: tuple[Any, ...], is_writable: bool, is_array: bool) -> object:
-    view: NDArray[Any] = np.ndarray(*layout)
+    view = _view_buffer(*layout)
     view.flags.writeable = is_writable
     return view if is_array else view.data
 
@@ -173,6 +197,36 @@ def _create_writer(data: bytes) -> BytesWriter:
 
 def _create_vector(items: list[int]) -> vec[i64]:
     return vec[i64](items)
+
+
+def _is_state_class(value: object) -> bool:
+    return isinstance(value, type) and (
+        value.__module__.startswith(_CLASS_MODULES)
+        or value.__module__.rpartition(".")[0] == _EMULATOR_PACKAGE
+    )
+
+
+def _is_allowed_global(module_name: str, name: str, value: object) -> bool:
+    constructors = (_allocate_object, _create_array, _create_view, _create_writer, _create_vector)
+    return (
+        _is_state_class(value)
+        or (module_name, name) in _LIBRARY_GLOBALS
+        or any(value is constructor for constructor in constructors)
+    )
+
+
+def _get_bound_method(instance: object, name: str) -> object:
+    """Replace `getattr`, with which a pickle could reach any object of the interpreter."""
+    if not name.startswith("__"):
+        method = getattr(instance, name)
+        is_method = isinstance(method, MethodType | BuiltinFunctionType)
+        if (
+            is_method
+            and method.__self__ is instance
+            and (_is_state_class(type(instance)) or isinstance(instance, DiskStore | MemoryStore))
+        ):
+            return method
+    raise pickle.UnpicklingError(f"{name} of {type(instance)} is not a method of a node's state")
 
 
 def _check_package(module_name: str | None, value: object) -> None:
@@ -263,6 +317,15 @@ class _Unpickler(pickle.Unpickler):
         super().__init__(io.BytesIO(data))
         self._objects = objects
 
+    def find_class(self, module_name: str, name: str) -> object:
+        """Import nothing, because the process that wrote the pickle had the same modules."""
+        if (module_name, name) == ("builtins", "getattr"):
+            return _get_bound_method
+        value = vars(sys.modules.get(module_name, sys)).get(name)
+        if not _is_allowed_global(module_name, name, value):
+            raise pickle.UnpicklingError(f"{module_name}.{name} is not a class of a node's state")
+        return value
+
     def persistent_load(self, key: str) -> object:
         return self._objects[key]
 
@@ -275,7 +338,7 @@ def encode_state(root: object, shared: SharedObjects, external: dict[str, object
 
 
 def decode_state(data: bytes, shared: SharedObjects, external: dict[str, object]) -> Any:
-    """Return the `root` of `encode_state`. It executes `data`, which must be authenticated."""
+    """Return the `root` of `encode_state`. `data` must be authenticated."""
     unpickler = _Unpickler(
         data, {_LOOKUP_KEY: shared.objects.__getitem__} | shared.containers | external
     )

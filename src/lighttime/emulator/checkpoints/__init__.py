@@ -1,0 +1,1 @@
+"""Checkpoints of all nodes of an unpaced run, to which any failure rolls the run back."""
