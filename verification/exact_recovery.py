@@ -17,10 +17,12 @@ from multiprocessing import get_context
 from pathlib import Path
 from random import Random
 
+from lighttime.cluster.launch.epoch_change import has_partial_service
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.local.process_lock import get_process_state, hold_file_lock
 from lighttime.cluster.manifest import read_manifest, update_manifest
-from lighttime.emulator.checkpoints import PERIOD_VARIABLE, list_checkpoint_paths
+from lighttime.emulator.checkpoints.files import list_checkpoints
+from lighttime.emulator.checkpoints.period import PERIOD_VARIABLE
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_CONNECTING, PHASE_FINISHED, PHASE_RUNNING
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
@@ -54,11 +56,10 @@ CLOSING_FAULTS = ["kill_neighbors", *SERVICE_FAULTS, "cut_power"]
 # When the last fault occurs: as the nodes close, once some hosts have closed, or during a stop.
 STAGES = ["closing", "closed", "stop", "fast-forward"]
 MISSING_MAJORITY_ERROR = r"has no majority.*\(its disk lacks the run\)"
+# A paced store verifies its paths; a checkpoint and a scripted crash read any store by its path.
 DETACHED_STORE_ERROR = (
-    r"^CorruptStoreError: {directory}/current/\S+ was deleted or replaced while it was open$"
-)
-INCOMPLETE_LOG_ERROR = (
-    r"node (.+): its frame log ends at plan time .*; `lighttime resume` recovers all nodes together"
+    r"^(Corrupt|Outdated)StoreError: "
+    r"(.*/nodes/{name}\b.* (was deleted or replaced while it was open|is missing)|the store ends)"
 )
 MAX_FAULT_INTERVAL_S = 0.3
 CHECKPOINT_TIMEOUT_S = 2
@@ -83,6 +84,16 @@ def has_supervisor_stopped(state):
     return True
 
 
+def measure_files(directory):
+    """Return the size of each file below `directory`, in which processes may delete files."""
+    sizes = {}
+    for parent, _, names in sorted(os.walk(directory)):
+        for path in sorted(Path(parent, name) for name in names):
+            with contextlib.suppress(FileNotFoundError):
+                sizes[path] = path.stat().st_size
+    return sizes
+
+
 class FaultyRun:
     """A run in `testbed`, on `host_count` daemons or, with 0, on none. Methods are its faults."""
 
@@ -97,7 +108,6 @@ class FaultyRun:
         self.launcher = testbed.start_command("run", scenario_directory, *options)
         self.plan_time = 0
         self.has_lost_all_replicas = False  # of an uncollected fast-forward; `resume` must refuse
-        self._damaged_log_names = set()  # of the nodes whose frame logs a fault has shortened
 
     def expect_exception(self, pattern):
         patterns = filter(None, [self.testbed.expected_exception, pattern])
@@ -128,20 +138,7 @@ class FaultyRun:
             return True
         return (self.directory / "run.json").exists() and read_manifest(self.directory).is_stopping
 
-    def has_failed_on_damaged_log(self):
-        """Return whether a host has failed the run, and check that an injected fault explains it.
 
-        A node whose frame log is damaged after its fast-forward on several hosts needs `resume`.
-        """
-        failures = [failure for host in self.list_hosts() if (failure := host.get_status().failure)]
-        for failure in failures:
-            match = re.fullmatch(INCOMPLETE_LOG_ERROR, failure)
-            assert self._has_fast_forward and len(self.daemons) > 1, failure
-            assert match and match[1] in self._damaged_log_names, failure
-        return bool(failures)
-
-    def record_log_damage(self, log_path):
-        self._damaged_log_names.add(self.plan.nodes[int(log_path.name)].name)
 
     def has_advanced(self):
         """Return whether all nodes run in the current epoch, and have passed the last fault."""
@@ -196,14 +193,18 @@ class FaultyRun:
         if not read_manifest(self.directory).is_stopping:
             host_count = self.random.randint(1, len(self.list_hosts()))
             for host in self.close_hosts(host_count, has_finished):
-                wait_until(partial(self.has_closed_or_failed, host), "the host's nodes have closed")
+                wait_until(partial(self.has_closed_or_needs_epoch, host), "the host's nodes have closed")
         getattr(self, name)()
         self.kill_launcher()
         return f"{name} after a close"
 
-    def has_closed_or_failed(self, host):
+    def has_closed_or_needs_epoch(self, host):
+        """A fast-forward cannot be rolled back once only some hosts have recorded its end."""
+        statuses = [other.get_status() for other in self.list_hosts()]
+        assert not any(status.failure for status in statuses), statuses
         phases = {node.phase for node in host.get_status().nodes}
-        return phases == {PHASE_CLOSED} or self.has_failed_on_damaged_log()
+        layout = read_manifest(self.directory).layout
+        return phases == {PHASE_CLOSED} or has_partial_service(layout, statuses)
 
     def inject_fault_before_stop(self, name):
         """Stop the run while it recovers from a fault."""
@@ -235,16 +236,19 @@ class FaultyRun:
             if status.pid:
                 os.kill(status.pid, signal.SIGKILL)
 
+    def get_checkpoint_directory(self, node):
+        return self.find_state(node).checkpoint_directory / str(node)
+
     def list_checkpoints(self, node):
-        return list_checkpoint_paths(self.find_state(node).frame_directory, node)
+        """Return the paths of the node's checkpoints, the latest first."""
+        directory = self.get_checkpoint_directory(node)
+        return [item.get_path(directory) for item in reversed(list_checkpoints(directory))]
 
     def wait_for_checkpoint(self, node):
         """Return as soon as `node` has a new checkpoint, or after a timeout."""
-        path, start_time = self.list_checkpoints(node)[0], time.time()
-        while time.time() < start_time + CHECKPOINT_TIMEOUT_S:
-            with contextlib.suppress(FileNotFoundError):
-                if path.stat().st_mtime >= start_time:
-                    return
+        directory, deadline = self.get_checkpoint_directory(node), time.time() + CHECKPOINT_TIMEOUT_S
+        known = set(list_checkpoints(directory))
+        while time.time() < deadline and known.issuperset(list_checkpoints(directory)):
             time.sleep(0.001)
 
     def kill_after_checkpoint(self):
@@ -299,18 +303,17 @@ class FaultyRun:
         self.launcher = self.testbed.start_command("resume", "run", *self.list_host_options())
 
     def cut_power(self):
-        """Any suffix of a frame log or checkpoint may be lost, because nothing awaits its sync."""
+        """Any suffix of a checkpoint or of a copy may be lost, even after its sync."""
         self.restart_host(lambda path, size: int(size * min(1, self.random.uniform(0.5, 1.5))))
 
     def cut_power_after_sync(self):
-        """Each frame log loses only a part of what was written since a recent sync."""
-        paths = [
-            path for host in self.list_hosts() for path in host.state.frame_directory.glob("*")
-        ]
-        synced_sizes = {path: path.stat().st_size for path in paths if not path.suffix}
+        """Each file loses only a part of what was written since a recent sync."""
+        synced_sizes = {}
+        for host in self.list_hosts():
+            synced_sizes |= measure_files(host.state.checkpoint_directory)
         self.sleep_randomly()
         self.restart_host(
-            lambda path, size: self.random.randint(min(size, synced_sizes.get(path, size)), size)
+            lambda path, size: self.random.randint(min(size, synced_sizes.get(path, 0)), size)
         )
 
     def restart_host(self, choose_size):
@@ -321,11 +324,8 @@ class FaultyRun:
         if self.daemons:
             self.daemons[index].cut_power()
         host.kill_processes()
-        for path in host.state.frame_directory.glob("*"):
-            size = path.stat().st_size
-            os.truncate(path, new_size := choose_size(path, size))
-            if new_size < size and path.name.isdigit():
-                self.record_log_damage(path)
+        for path, size in measure_files(host.state.checkpoint_directory).items():
+            os.truncate(path, choose_size(path, size))
         if self.daemons:
             self.restart_daemon(index)
         self.kill_launcher()
@@ -346,9 +346,9 @@ class FaultyRun:
             try:
                 yield (
                     state.get_store_directory(self.plan.nodes[node].name),
-                    state.frame_directory / str(node),
+                    self.get_checkpoint_directory(node),
                 )
-            except FileNotFoundError:  # the frame logs of a collected run are deleted
+            except FileNotFoundError:  # the checkpoints of a collected run are deleted
                 if not read_manifest(self.directory).closed_nodes:
                     raise
             state.supervisor_lock.signal_holder(signal.SIGCONT)
@@ -364,21 +364,20 @@ class FaultyRun:
 
     def erase_node_files(self):
         node = self.choose_node()
-        with self.keep_node_dead(node) as (store_directory, log_path):
-            erases_log = self.random.random() < 0.5
+        with self.keep_node_dead(node) as (store_directory, checkpoint_directory):
+            erases_checkpoints = self.random.random() < 0.5
             if not self.is_store_irreplaceable(node):
                 shutil.rmtree(store_directory, ignore_errors=True)
-            if erases_log:
-                log_path.unlink()
-                self.record_log_damage(log_path)
+            if erases_checkpoints:
+                shutil.rmtree(checkpoint_directory, ignore_errors=True)
 
     def restore_old_node_files(self):
         node = self.choose_node()
-        with self.keep_node_dead(node) as (store_directory, log_path):
+        with self.keep_node_dead(node) as (store_directory, checkpoint_directory):
             store_directory.mkdir(exist_ok=True)
             backup = Path(tempfile.mkdtemp(dir=self.testbed.directory), "backup")
             shutil.copytree(store_directory, backup)
-            log = log_path.read_bytes()
+            checkpoints = {path: path.read_bytes() for path in self.list_checkpoints(node)}
         for _ in range(2):
             wait_until(lambda: self.has_ended() or self.has_advanced(), "the backup is outdated")
         if not self.has_ended():
@@ -386,8 +385,10 @@ class FaultyRun:
                 if not self.is_store_irreplaceable(node):
                     shutil.rmtree(store_directory, ignore_errors=True)
                     backup.rename(store_directory)
-                log_path.write_bytes(log)
-                self.record_log_damage(log_path)
+                shutil.rmtree(checkpoint_directory, ignore_errors=True)
+                for path, content in checkpoints.items():
+                    checkpoint_directory.mkdir(exist_ok=True)
+                    path.write_bytes(content)
 
     def detach_open_store(self):
         """Replace a running node's store with a copy, which it does not write, or with nothing."""
@@ -398,9 +399,7 @@ class FaultyRun:
         with contextlib.suppress(FileNotFoundError):  # an earlier fault has removed it
             if not self.is_store_irreplaceable(node):
                 directory.rename(detached)
-                if self._has_fast_forward:  # only the store of a paced run verifies its paths
-                    pattern = re.escape(str(directory.resolve()))
-                    self.expect_exception(DETACHED_STORE_ERROR.format(directory=pattern))
+                self.expect_exception(DETACHED_STORE_ERROR.format(name=re.escape(directory.name)))
                 if self.random.random() < 0.5:
                     shutil.copytree(detached, directory)
                 shutil.rmtree(detached)
