@@ -138,8 +138,6 @@ class FaultyRun:
             return True
         return (self.directory / "run.json").exists() and read_manifest(self.directory).is_stopping
 
-
-
     def has_advanced(self):
         """Return whether all nodes run in the current epoch, and have passed the last fault."""
         statuses = [host.get_status() for host in self.list_hosts()]
@@ -193,7 +191,9 @@ class FaultyRun:
         if not read_manifest(self.directory).is_stopping:
             host_count = self.random.randint(1, len(self.list_hosts()))
             for host in self.close_hosts(host_count, has_finished):
-                wait_until(partial(self.has_closed_or_needs_epoch, host), "the host's nodes have closed")
+                wait_until(
+                    partial(self.has_closed_or_needs_epoch, host), "the host's nodes have closed"
+                )
         getattr(self, name)()
         self.kill_launcher()
         return f"{name} after a close"
@@ -246,7 +246,10 @@ class FaultyRun:
 
     def wait_for_checkpoint(self, node):
         """Return as soon as `node` has a new checkpoint, or after a timeout."""
-        directory, deadline = self.get_checkpoint_directory(node), time.time() + CHECKPOINT_TIMEOUT_S
+        directory, deadline = (
+            self.get_checkpoint_directory(node),
+            time.time() + CHECKPOINT_TIMEOUT_S,
+        )
         known = set(list_checkpoints(directory))
         while time.time() < deadline and known.issuperset(list_checkpoints(directory)):
             time.sleep(0.001)

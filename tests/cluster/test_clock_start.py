@@ -166,9 +166,9 @@ def test_live_launcher_completes_a_stop_between_two_service_records(cut_power_be
     launcher.wait_for_exit()
 
 
-@pytest.mark.parametrize(("log_fraction", "is_stopped"), [(0.5, False), (0, True)])
-def test_incomplete_frame_log_between_two_service_records_loses_no_bundle(
-    testbed, customize_python, log_fraction, is_stopped
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_rollback_between_two_service_records_loses_no_bundle(
+    testbed, customize_python, is_stopped
 ):
     delay_path = testbed.directory / "delay-relay"
     customize_python(
@@ -195,22 +195,15 @@ def test_incomplete_frame_log_between_two_service_records_loses_no_bundle(
         daemon.cut_power()
     for host in (source, destination):
         write_record(host.state.served_path, layout.epoch)
-        for path in host.state.frame_directory.glob("host-*"):
-            path.unlink()
         if is_stopped:
             host.state.stop_path.touch()
-    log_path = relay.state.frame_directory / "1"
-    os.truncate(log_path, int(log_path.stat().st_size * log_fraction))
     delay_path.touch()  # the relay's failure ends the server of the source's mirror
     for name, daemon in daemons.items():
         testbed.start_daemon(name, daemon.port)
     wait_for_phase(source, PHASE_CLOSED if is_stopped else PHASE_CONNECTING)
     delay_path.unlink()
-    wait_until(
-        lambda: (status := relay.get_status()).failure or status.nodes[0].phase >= PHASE_RUNNING,
-        "the relay has restarted or failed",
-    )
-    assert "`lighttime resume`" in relay.get_status().failure
+    wait_until(lambda: relay.state.get_node_lock(1).get_holder(), "the relay has restarted")
+    assert relay.get_status().nodes[0].phase < PHASE_CONNECTING  # it awaits a new epoch
     launcher = testbed.start_command("resume", "run")
     if not is_stopped:
         wait_for_status(run_directory, "running", lambda status: status.plan_time_s > 1100)

@@ -14,7 +14,7 @@ from lighttime.cluster.local.process_lock import hold_file_lock, kill_holders
 from lighttime.cluster.manifest import RunError, get_lock_path
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.remote_host import RemoteHost
-from lighttime.emulator.checkpoints import PERIOD_VARIABLE
+from lighttime.emulator.checkpoints.period import PERIOD_VARIABLE
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
 from lighttime.plan.constants import SECOND
 from lighttime.scenario.loader import load_scenario
@@ -32,6 +32,7 @@ from tests.support.cluster import (
 )
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 from verification.exact_recovery import (
+    DETACHED_STORE_ERROR,
     FaultyRun,
     check_result,
     check_stopped_result,
@@ -120,26 +121,24 @@ def test_checkpoint_is_restored_with_queued_commits_and_without_optional_system_
     run = FaultyRun(testbed, ring, 1, Random(1))
     faults = ["kill_after_checkpoint", "kill_after_checkpoint", "corrupt_checkpoints"]
     assert run.inject_faults(faults[:1]) == faults[:1]
-    # A node rejects a checkpoint whose commits were still queued, so a restore needs two.
-    paths = [run.list_checkpoints(node)[1] for node in range(len(run.plan.nodes))]
-    wait_until(lambda: all(path.exists() for path in paths), "each node has two checkpoints")
+    wait_until(lambda: len(run.list_checkpoints(0)) == 2, "one checkpoint is complete")
     assert run.inject_faults(faults[1:]) == faults[1:]
     check_result(run, expected)
     output = "".join(path.read_text() for path in run.directory.glob("logs/*.log"))
     assert count_restores(run.directory)
     assert "it is corrupt" in output
-    assert "restarting from the frame log" not in output
+    assert "StoreError" not in output
 
 
 def test_resume_unpickles_no_checkpoint_of_another_user(testbed, ring, expected, monkeypatch):
     monkeypatch.setenv(PERIOD_VARIABLE, "0.1")
     run = FaultyRun(testbed, ring, 0, Random(1))
     wait_until(run.has_advanced, "the nodes run")
-    wait_until(run.list_checkpoints(0)[1].exists, "node 0 has a complete checkpoint")
+    wait_until(lambda: len(run.list_checkpoints(0)) == 2, "node 0 has a complete checkpoint")
     (testbed.directory / "config/lighttime/cluster.key").unlink()
     run.restart_host(lambda path, size: size)
     check_result(run, expected)
-    assert "from another user" in (run.directory / f"logs/{run.plan.nodes[0].name}.log").read_text()
+    assert "from another user" in "".join(map(Path.read_text, run.directory.glob("logs/*.log")))
     assert not count_restores(run.directory)
 
 
@@ -158,7 +157,7 @@ def test_host_is_recomputed_after_a_closed_host_lost_its_coordinator(
     closed_host.stop_nodes(has_finished=True)
     wait_for_phase(closed_host, PHASE_CLOSED)
     recomputed_host.kill_processes()
-    shutil.rmtree(recomputed_host.state.frame_directory)
+    shutil.rmtree(recomputed_host.state.checkpoint_directory)
     assert closed_host.state.coordinator_lock.signal_holder(signal.SIGKILL)
     run.launcher.process.send_signal(signal.SIGCONT)
     run.launcher.wait_for_exit()
@@ -175,7 +174,7 @@ def test_ledgers_are_collected_again_if_the_host_restarts_meanwhile(
         monkeypatch.undo()
         (host,) = find_local_hosts(daemon.directory)
         host.kill_processes()
-        shutil.rmtree(host.state.frame_directory)
+        shutil.rmtree(host.state.checkpoint_directory)
         for directory in host.state.directory.glob("nodes/*"):  # as each restarted node does
             shutil.rmtree(directory)
             with closing(DiskStore(directory)) as store:
@@ -193,24 +192,28 @@ def test_ledgers_are_collected_again_if_the_host_restarts_meanwhile(
 def test_old_and_missing_stores_are_recomputed_whenever_they_are_opened(
     testbed, ring, expected, monkeypatch
 ):
-    """A scripted crash, a restore from a checkpoint, and the export each open the store."""
+    """A restore, the next checkpoint or scripted crash, and the export each open the store."""
     monkeypatch.setenv(PERIOD_VARIABLE, "0.1")
     run = FaultyRun(testbed, ring, 0, Random(1))
     stores = run.directory / "nodes"
     wait_until(run.has_advanced, "the nodes run")
     (host,) = run.list_hosts()
     indexes = {node.name: index for index, node in enumerate(run.plan.nodes)}
-    wait_until(run.list_checkpoints(indexes["d"])[0].exists, "node d has a checkpoint")
+    wait_until(lambda: len(run.list_checkpoints(indexes["d"])) == 2, "node d has a checkpoint")
     run.launcher.process.send_signal(signal.SIGSTOP)
     run.signal_nodes([indexes["a"]], signal.SIGSTOP)
     old_store = shutil.copytree(stores / "a", testbed.directory / "old")
     assert host.get_status().nodes[0].plan_time < LATE_CRASH_S * SECOND
-    for name in "cd":
-        (stores / name).rename(testbed.directory / name)
+    testbed.expected_exception = DETACHED_STORE_ERROR.format(name="[cd]")
+    (stores / "d").rename(testbed.directory / "d")
     run.kill_process(indexes["d"])
-    run.signal_nodes([indexes["a"]], signal.SIGCONT)
+    wait_until(
+        lambda: "ignoring" in (run.directory / "logs/d.log").read_text(), "d lacks its ledger"
+    )
+    wait_until(lambda: run.has_advanced() and run.list_checkpoints(0), "the nodes run again")
+    (stores / "c").rename(testbed.directory / "c")
     wait_for_phase(host, PHASE_CLOSED)
-    assert "expected the crash" in (run.directory / "logs/c.log").read_text()
+    assert "StoreError" in (run.directory / "logs/c.log").read_text()
     shutil.rmtree(stores / "a")
     old_store.rename(stores / "a")
     run.launcher.process.send_signal(signal.SIGCONT)
@@ -244,7 +247,7 @@ def test_host_is_recomputed_after_all_nodes_were_stopped(testbed, ring, expected
     check_stopped_result(run, expected)
 
 
-def test_stopped_run_without_frame_logs_is_recomputed_up_to_its_stores(testbed, ring, expected):
+def test_stopped_run_without_checkpoints_is_recomputed_up_to_its_stores(testbed, ring, expected):
     run = FaultyRun(testbed, ring, 1, Random(1))
     wait_until(lambda: run.has_advanced() and run.plan_time > 10_000 * SECOND, "the run advances")
     (host,) = run.close_hosts(1, has_finished=False)
@@ -288,20 +291,17 @@ def test_fast_forward_needs_its_last_disk_until_the_collection(
         check_stopped_result(run, expected)
 
 
-def test_close_accepts_only_a_failure_that_an_injected_fault_explains(testbed, ring, expected):
+def test_finished_fast_forward_is_rolled_back_without_an_operator(testbed, ring, expected):
     options = ("--speed", 1, "--fast-forward", "10000 s", "--payload", "virtual")
     run = FaultyRun(testbed, ring, 2, Random(0), *options)  # that seed closes both hosts
     wait_until(run.has_advanced, "the nodes run")
     run.launcher.kill()
     state = run.find_state(0)
-    with hold_file_lock(state.startup_lock_path):  # the clock cannot start
-        wait_until(state.get_completion_path(0, 0).exists, "node 0 has finished the fast-forward")
-        (state.frame_directory / "0").unlink()
-        kill_holders([state.get_node_lock(0)])
-    wait_until(state.read_failure, "the run has failed")
-    with pytest.raises(AssertionError, match="its frame log ends"):
-        run.has_failed_on_damaged_log()
-    run.record_log_damage(state.frame_directory / "0")
+    for host in run.list_hosts():  # without a launcher, the clock cannot start
+        wait_for_phase(host, PHASE_RUNNING)
+    shutil.rmtree(state.checkpoint_directory)
+    kill_holders([state.get_node_lock(0)])
+    wait_until(lambda: state.read_statuses([0])[0].restart_count, "node 0 has restarted")
     run.inject_fault_after_close("kill_launcher", has_finished=False)
     check_stopped_result(run, expected)
 

@@ -25,48 +25,43 @@ def store_zeros(mover, kind, fd, address, *arguments):
     add_call(mover, kind, fd, zeros.ctypes.data if kind == WRITE_RECEIVED else address, *arguments)
 PayloadMover._add_call = store_zeros
 """
-# Kills each node once, before its first event.
+# Kills node 0 once, after the first checkpoint and before any transmission, which restarts all.
 RESTART_NODES = """
 import os, pathlib, signal
 from lighttime.emulator import payload_mover, payload_streams
 from lighttime.emulator.sync.frame_message import MessageHeader
 from lighttime.emulator.sync.frame_relay import HostLink
 from lighttime.emulator.sync.outbox import Outbox
-from lighttime.emulator.sync.synchronizer import Synchronizer
-join_host = Synchronizer.join_host
-def exit_once(sync):
-    marker = pathlib.Path(__file__).parent / f"killed-{sync.node.index}"
-    if not marker.exists():
-        marker.touch()
-        os.kill(os.getpid(), signal.SIGKILL)
-    join_host(sync)
-Synchronizer.join_host = exit_once
+from lighttime.emulator.sync.table import CHECKPOINT_NUMBER
+from lighttime.emulator.unpaced_loop import UnpacedLoop
+os.environ["LIGHTTIME_CHECKPOINT_SECONDS"] = "0.02"
+marker, is_blocked = pathlib.Path(__file__).parent / "killed", UnpacedLoop._is_blocked
+def await_checkpoint(loop):
+    sync = loop._sync
+    if sync.node.index == 0 and not marker.exists() and sync.node.get_next_time() >= 100 * 10**9:
+        if sync.clock.header[CHECKPOINT_NUMBER] and not loop._table.has_halted():
+            marker.touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return True
+    return is_blocked(loop)
+UnpacedLoop._is_blocked = await_checkpoint
+run_events = UnpacedLoop._run_events
+def run_first_events(loop):
+    clock = loop._sync.clock
+    safe_time = clock.safe_time
+    if not marker.exists() and loop._sync.node.get_next_time() < 100 * 10**9:
+        clock.safe_time = min(safe_time, 100 * 10**9)
+    event_time = run_events(loop)
+    clock.safe_time = safe_time
+    return event_time
+UnpacedLoop._run_events = run_first_events
 """
-# Kills the relay once, while its frame log is empty and the shared memory has no trace of it.
-RESTART_BEFORE_LOGGING = """
-import os, pathlib, signal
-from lighttime.emulator import node_process
-open_frame_log = node_process.open_frame_log
-def exit_once(context):
-    log, marker = open_frame_log(context), pathlib.Path(__file__).parent / "killed"
-    if context.run_config.plan.nodes[context.node].name == "relay" and not marker.exists():
-        marker.touch()
-        os.kill(os.getpid(), signal.SIGKILL)
-    return log
-node_process.open_frame_log = exit_once
-"""
-RESEND_EVERY_MESSAGE = """
+SEND_DESCRIPTORS = """
 payload_mover.MAX_NODE_COUNT = 0
-send_message, retain_message = Outbox.send_message, Outbox.retain_message
-def resend_message(outbox, message):
-    retain_message(outbox, message)
-    process = outbox._routes[message.receiver]
-    outbox._resend_messages(process, outbox.sender.connections.get(process))
-Outbox.send_message = lambda outbox, receiver, time, parts: (
-    outbox._routes[receiver] in outbox.sender.connections
-    or outbox._connect_process(outbox._routes[receiver])
+send_message = Outbox.send_message
+Outbox.send_message = lambda outbox, receiver, time, parts: send_message(
+    outbox, receiver, time, (MessageHeader(memoryview(parts[0])).descriptor,)
 )
-Outbox.retain_message = resend_message
 """
 FORWARD_DESCRIPTORS = """
 add_to_batch = HostLink.add_to_batch
@@ -94,7 +89,9 @@ os.fdatasync = copy_synced_file
 
 
 def run_chain(testbed, expected_status, *options):
-    scenario = make_chain_scenario(end=1000, flows=[make_flow("rover", "earth", size=SIZE)])
+    scenario = make_chain_scenario(
+        end=1000, flows=[make_flow("rover", "earth", size=SIZE, start=100)]
+    )
     write_files(testbed.directory / "scenario", format_scenario(scenario))
     arguments = ("run", "scenario", "--out", "run", *options)
     return testbed.run_command(*arguments, expected_status=expected_status)
@@ -125,8 +122,8 @@ def test_run_whose_payloads_do_not_move_fails(testbed, customize_python, mutatio
     ("mutation", "host_count"),
     [
         pytest.param("", 0, id="no defect"),
-        pytest.param(RESEND_EVERY_MESSAGE, 0, id="resend to a node"),
-        pytest.param(RESEND_EVERY_MESSAGE, 2, id="resend through coordinators"),
+        pytest.param(SEND_DESCRIPTORS, 0, id="descriptors to a node"),
+        pytest.param(SEND_DESCRIPTORS, 2, id="descriptors through coordinators"),
         pytest.param(FORWARD_DESCRIPTORS, 2, id="forward descriptors"),
         pytest.param(FORGET_STREAMS, 0, id="forget streams"),
         pytest.param(BREAK_STREAMS, 0, id="break streams"),
@@ -142,13 +139,6 @@ def test_restart_explains_no_later_loss(testbed, customize_python, mutation, hos
     violations = read_summary(testbed.directory / "run")["violations"]
     expected_checks = ["delivery.regenerated"] if mutation else []
     assert [violation["check"] for violation in violations] == expected_checks
-
-
-def test_restart_with_an_empty_frame_log_is_recorded(testbed, customize_python):
-    customize_python(RESTART_BEFORE_LOGGING)
-    run_chain(testbed, 0)
-    failures = open_ledger(testbed.directory / "run/ledger").read_records(schema.FAILURE)
-    assert failures["node"].to_list() == [NODE_NAMES.index("relay")]
 
 
 def test_every_hop_of_an_unpaced_run_syncs_its_copy(testbed, customize_python):

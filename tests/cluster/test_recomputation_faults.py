@@ -1,9 +1,10 @@
-"""What a recomputation reads is verified, and what it writes is not repeated."""
+"""What a rollback reads is verified, and what it writes is not repeated."""
 
 import json
 import os
 import shutil
 from dataclasses import replace
+from functools import partial
 from random import Random
 
 import msgspec
@@ -14,6 +15,7 @@ from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.emulator.capture.selection import select_capture
 from lighttime.emulator.checkpoints.period import PERIOD_VARIABLE, read_period_variable
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED
+from lighttime.emulator.sync.table import SAVED_COUNT, WRITTEN_COUNT, SyncTable
 from lighttime.plan.constants import DAY
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
@@ -21,7 +23,7 @@ from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import read_summary, wait_for_phase, wait_until
 from tests.support.scenarios import both_ways, make_flow, make_scenario
-from verification.exact_recovery import FaultyRun, compute_expected_result
+from verification.exact_recovery import FaultyRun, compute_expected_result, count_restores
 
 
 def finish_without_closing(testbed, scenario_directory, host_count, *options):
@@ -33,9 +35,12 @@ def finish_without_closing(testbed, scenario_directory, host_count, *options):
     return run
 
 
-def test_recomputed_ledger_that_differs_from_the_stored_one_fails_the_run(
-    testbed, scenario_directory
-):
+def has_saved_checkpoints(table):
+    return table.header[SAVED_COUNT] == table.header[WRITTEN_COUNT] > 1
+
+
+def test_checkpoint_of_another_input_is_not_restored(testbed, scenario_directory, monkeypatch):
+    monkeypatch.setenv(PERIOD_VARIABLE, "20 ms")
     run = finish_without_closing(testbed, scenario_directory, 1, "--payload", "virtual")
     (host,) = run.list_hosts()
     run.daemons[0].cut_power()
@@ -45,36 +50,43 @@ def test_recomputed_ledger_that_differs_from_the_stored_one_fails_the_run(
     plan = replace(run_config.plan, flows=flows)
     save_run_config(replace(run_config, plan=plan), input_directory)
     run.restart_daemon(0)
-    for _ in range(2):  # the first failure must keep its evidence
-        output = testbed.run_command("resume", "run", expected_status=1)
-        assert "cannot be recomputed: the stored ledger" in output
+    wait_until(lambda: "or input" in host.state.get_log_path("rover").read_text(), "it is rejected")
+    wait_for_phase(host, PHASE_FINISHED)
+    assert not count_restores(host.state.directory)
 
 
-@pytest.mark.parametrize("is_truncated", [False, True])
-def test_damaged_log_for_a_replaced_host_is_recomputed(
-    testbed, scenario_directory, expected_digest, is_truncated
+@pytest.mark.parametrize("damage", [None, "truncated archive", "flipped archive", "flipped files"])
+def test_replaced_host_continues_from_the_copies_unless_they_are_damaged(
+    testbed, scenario_directory, expected_digest, monkeypatch, damage
 ):
+    monkeypatch.setenv(PERIOD_VARIABLE, "20 ms")
     run = finish_without_closing(testbed, scenario_directory, 2, "--payload", "virtual")
+    for host in run.list_hosts():
+        table = SyncTable(host.state.runtime_directory, len(run.plan.nodes))
+        wait_until(partial(has_saved_checkpoints, table), "the last checkpoint is copied")
     index = run.erase_host()
-    (path,) = run.daemons[1 - index].directory.glob("runs/*/frames/host-*")
-    if is_truncated:
-        os.truncate(path, 0)
-    else:
-        with path.open("r+b") as file:
-            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 24)[0] ^ 1]), 24)
+    directory = min(run.daemons[1 - index].directory.glob("runs/*/checkpoints/copies/*"))
+    if damage == "truncated archive":
+        os.truncate(directory / "ledger", 0)
+    elif damage:
+        for path in directory.glob("ledger" if damage == "flipped archive" else "*-*"):
+            with path.open("r+b") as file:
+                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 24)[0] ^ 1]), 24)
     run.restart_daemon(index)
     testbed.run_command("resume", "run")
     assert read_summary(run.directory)["digest"] == expected_digest
+    path = run.directory / f"logs/{run.plan.nodes[int(directory.name)].name}.log"
+    assert (path.exists() and "continuing from" in path.read_text()) == (damage is None)
 
 
 def test_run_that_release_0_1_0_has_told_to_close_reaches_the_end_again(
     testbed, scenario_directory, expected_digest
 ):
-    """That release has no frame logs, and does not record why the nodes close."""
+    """That release has no checkpoints, and does not record why the nodes close."""
     run = finish_without_closing(testbed, scenario_directory, 1, "--payload", "virtual")
     (host,) = run.list_hosts()
     run.daemons[0].cut_power()
-    shutil.rmtree(host.state.frame_directory)
+    shutil.rmtree(host.state.checkpoint_directory)
     shutil.rmtree(host.state.directory / "nodes")  # so that no stored time helps
     host.state.stop_path.touch()
     update_manifest(run.directory, is_stopping=True)
@@ -102,12 +114,17 @@ def test_resumed_in_process_run_writes_each_packet_once(tmp_path, scenario_direc
     }
 
 
-def test_nodes_without_a_captured_link_write_checkpoints(testbed, scenario_directory, monkeypatch):
+def test_rollback_of_a_captured_run_writes_each_packet_once(
+    testbed, scenario_directory, monkeypatch
+):
     monkeypatch.setenv(PERIOD_VARIABLE, "20 ms")
-    run = finish_without_closing(testbed, scenario_directory, 1, "--pcap", "rover->relay")
-    for node in (1, 2, 3):
-        wait_until(run.list_checkpoints(node)[0].exists, f"node {node} has a checkpoint")
-    assert not run.list_checkpoints(0)[0].exists()
+    options = ("--pcap", "rover->relay")
+    testbed.run_command("run", scenario_directory, "--out", "expected", *options)
+    run = finish_without_closing(testbed, scenario_directory, 1, *options)
+    run.cut_power()
+    run.launcher.wait_for_exit()
+    (path,) = run.directory.glob("pcap/*")
+    assert path.read_bytes() == (testbed.directory / "expected/pcap" / path.name).read_bytes()
 
 
 @pytest.mark.parametrize(("text", "expected"), [("", None), ("0", 0), ("30s", 30), ("0.5", 0.5)])

@@ -1,6 +1,7 @@
-"""The coordinator of host 0, which has nodes a and b. Node c is on host 1."""
+"""The coordinator of host 0 of a paced run, which has nodes a and b. Node c is on host 1."""
 
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -10,7 +11,6 @@ from lighttime.emulator.context import STATUS_WIDTH, CoordinatorContext
 from lighttime.emulator.sync import host_exchange
 from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.node_clock import NodeClock
-from lighttime.emulator.sync.outbox import Outbox, RetainedMessage
 from lighttime.emulator.sync.rounds import Round
 from lighttime.emulator.sync.table import GENERATION, SyncTable
 from lighttime.plan.constants import NEVER, SECOND
@@ -21,15 +21,15 @@ from tests.support.scenarios import both_ways, make_flow, make_run_config
 @pytest.fixture
 def context():
     contacts = both_ways("a", "b", 0, 1000) + both_ways("b", "c", 0, 1000)
-    run_config = make_run_config(contacts, [make_flow("a", "c")])
+    run_config = replace(make_run_config(contacts, [make_flow("a", "c")]), speed=1.0)
     status = memoryview(bytearray(8 * STATUS_WIDTH)).cast("q")
     open_mesh = Mock(return_value=Mock(unsent_size=0))
     with tempfile.TemporaryDirectory() as name:
         table = SyncTable(Path(name), 3)
-        yield CoordinatorContext(run_config, 0, [0, 0, 1], table, Path(name), status, open_mesh)
+        yield CoordinatorContext(run_config, 0, [0, 0, 1], table, status, open_mesh, lambda: False)
 
 
-def test_generation_begins_only_when_nodes_can_resend_to_the_new_coordinator(context, monkeypatch):
+def test_generation_begins_only_when_nodes_can_send_to_the_new_coordinator(context, monkeypatch):
     header, generations = context.table.header, []
     monkeypatch.setattr(
         host_exchange, "LocalReceiver", lambda *_: generations.append(header[GENERATION])
@@ -38,15 +38,7 @@ def test_generation_begins_only_when_nodes_can_resend_to_the_new_coordinator(con
     assert [*generations, header[GENERATION]] == [0, 1]
 
 
-def test_lost_frame_is_posted_although_its_restarted_receiver_has_died_again(context):
-    loop = EventLoop()
-    outbox = Outbox(NodeClock(context.table, 0, loop), loop, [0, 1, 3])
-    outbox.retain_message(RetainedMessage(1, 20 * SECOND, 21 * SECOND, b""))
-    outbox.resend_lost_messages()
-    assert outbox.posts == [1, 20 * SECOND]
-
-
-def test_no_round_has_a_restarted_nodes_time_before_its_neighbors_have_resent(context):
+def test_no_round_has_a_restarted_nodes_time_before_its_neighbors_have_reported(context):
     coordinator = Coordinator(context)
     exchange = coordinator._exchange
     rounds = exchange._rounds

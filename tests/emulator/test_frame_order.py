@@ -3,7 +3,7 @@
 import pytest
 
 from lighttime.emulator.frame import Frame
-from lighttime.emulator.sync.frame_message import MessageHeader, OutboundMessage
+from lighttime.emulator.sync.frame_message import OutboundMessage
 from lighttime.plan.constants import BULK, HOUR
 from lighttime.protocol.ltp.messages import Batch
 from tests.support.local_nodes import start_local_nodes
@@ -11,7 +11,7 @@ from tests.support.scenarios import both_ways, make_run_config
 
 
 @pytest.mark.parametrize("groups", [[[0, 1, 2]], [[0], [1, 2]], [[0, 1], [2]]])
-def test_tied_frames_keep_the_order_of_emission_although_they_are_decoded_late(groups):
+def test_tied_frames_keep_the_order_of_emission(groups):
     times = [4 * HOUR, 3 * HOUR, 4 * HOUR]  # the delay has dropped after frame 0
     with start_local_nodes(make_run_config(both_ways("a", "b", 0, 20_000))) as host:
         inbox = host.syncs[1].inbox
@@ -20,8 +20,7 @@ def test_tied_frames_keep_the_order_of_emission_although_they_are_decoded_late(g
             for index in group:
                 batch = Batch(index, BULK, 0, [0, 1], None)
                 message.add_frame(Frame(times[index], 0, 0, 0, 0, 0, 1, batch), None)
-            descriptor = memoryview(message.encode_descriptor(0, group[0]))
-            assert inbox.accept_message(MessageHeader(descriptor), descriptor)
+            inbox.receive_small_message(message.encode_descriptor(0, group[0]))
         while inbox.get_next_time() < 3 * HOUR:
             inbox.node.run_event(inbox.get_next_time())
         sessions = []

@@ -8,17 +8,17 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from lighttime.emulator.checkpoints.barrier import RollbackRequiredError
 from lighttime.emulator.context import STATUS_WIDTH, CoordinatorContext
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.sync import host_exchange
 from lighttime.emulator.sync.coordinator import Coordinator
-from lighttime.emulator.sync.frame_log import LostFramesError
 from lighttime.emulator.sync.frame_message import UNNUMBERED, MessageHeader, OutboundMessage
 from lighttime.emulator.sync.host_exchange import Acknowledgement, Hello
 from lighttime.emulator.sync.node_clock import NodeClock
 from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.rounds import Round
-from lighttime.emulator.sync.table import IS_CLOSING, SyncTable
+from lighttime.emulator.sync.table import SyncTable
 from lighttime.plan.constants import BULK, NEVER, SECOND
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.transport.event_loop import EventLoop
@@ -49,7 +49,7 @@ class Hosts:
         status = memoryview(bytearray(8 * STATUS_WIDTH)).cast("q")
         self.coordinator = Coordinator(
             CoordinatorContext(
-                run_config, 0, [0, 1], self.table, directory, status, lambda *_: mesh
+                run_config, 0, [0, 1], self.table, status, lambda *_: mesh, lambda: speed is None
             )
         )
         self.exchange = self.coordinator._exchange
@@ -63,7 +63,7 @@ class Hosts:
         while batch:
             end = HEADER_SIZE + HEADER.unpack_from(batch)[0]
             header = MessageHeader(memoryview(batch[HEADER_SIZE:end]))
-            self.frame_times_s.append(header.earliest_time // SECOND)
+            self.frame_times_s.append(header.decode_frames()[0].time // SECOND)
             batch = batch[end:]
 
     def serve_hosts(self):
@@ -85,24 +85,7 @@ class Hosts:
         self.exchange.on_disconnect(1)
         self.exchange.on_connect(1)
         own_incarnation, zero = self.records[-1].incarnation, encode_times(0)
-        self.receive_record(
-            Hello(0, 0, zero, zero, zero, 0, incarnation, own_incarnation, received_count)
-        )
-
-    def exchange_rounds(self, time, is_behind=False):
-        """Let host 1 report `time` in five rounds, and return host 0's last round."""
-        for _ in range(5):
-            number = self.exchange._rounds.sent.number + 1
-            self.receive_record(Round(number, event_times=encode_times(time), is_behind=is_behind))
-            self.serve_hosts()
-        return self.exchange._rounds.sent
-
-    def request_close(self, time):
-        """Return whether the coordinator lets node a close."""
-        for _ in range(2):
-            self.coordinator._stop_nodes()
-            self.report_time(time)
-        return bool(self.table.header[IS_CLOSING])
+        self.receive_record(Hello(0, zero, zero, incarnation, own_incarnation, received_count))
 
 
 @pytest.fixture
@@ -111,46 +94,27 @@ def directory():
         yield Path(name)
 
 
-def test_repeated_frame_does_not_bound_a_node_that_closed_at_the_end(directory):
+def test_restart_of_a_host_that_has_sent_frames_rolls_this_host_back(directory):
     hosts = Hosts(directory, None)
-    hosts.report_time(NEVER)
-    hosts.exchange_rounds(NEVER)
-    hosts.table.logged_times[0] = (END_S + 1) * SECOND
-    assert hosts.request_close(NEVER)
-    hosts.connect_host(b"recomputed")
-    hosts.receive_record(Round(0), encode_message(1, 0, 900, END_S + 100))
-    event_times = hosts.exchange_rounds(0, is_behind=True).event_times
-    assert np.frombuffer(event_times, np.int64)[0] > END_S * SECOND
+    hosts.connect_host(b"restarted before any event")
+    hosts.receive_record(Round(0), encode_message(1, 0, 900))
+    hosts.connect_host(b"restarted before any event")
+    with pytest.raises(RollbackRequiredError, match="host 1 has restarted"):
+        hosts.connect_host(b"restarted again")
 
 
-def test_stop_waits_for_a_host_that_is_behind_and_later_restarts_the_nodes_for_it(directory):
-    hosts, time = Hosts(directory, None), 500 * SECOND
-    hosts.report_time(time)
-    hosts.exchange_rounds(time, is_behind=True)
-    assert not hosts.request_close(time)
-    hosts.exchange_rounds(time)
-    assert hosts.request_close(time)
-    hosts.connect_host(b"recomputed")
-    with pytest.raises(LostFramesError, match="host 1 needs the events of nodes that have closed"):
-        hosts.exchange_rounds(0, is_behind=True)
-
-
-def test_host_is_behind_until_its_nodes_have_passed_the_reached_time(directory):
-    hosts = Hosts(directory, None)
-    hosts.table.reached_times[1] = 500 * SECOND
-    for time_s, is_behind in [(499, True), (500, False)]:
-        hosts.report_time(time_s * SECOND)
-        assert hosts.exchange_rounds(NEVER).is_behind == is_behind
-        assert hosts.request_close(time_s * SECOND) != is_behind
-
-
-def test_new_connection_resends_the_paced_frames_that_the_same_coordinator_lacks(directory):
-    hosts = Hosts(directory, 1.0)
+@pytest.mark.parametrize("speed", [1.0, None])
+def test_new_connection_resends_the_frames_that_the_same_coordinator_lacks(directory, speed):
+    hosts = Hosts(directory, speed)
     outbox = Outbox(hosts.clock, EventLoop(), [0, hosts.table.coordinator])
 
     def send_frames(*times_s):
         for time_s in times_s:
-            outbox.send_message(1, time_s * SECOND, (encode_message(0, UNNUMBERED, time_s),))
+            outbox.send_message(
+                1,
+                time_s * SECOND,
+                (encode_message(0, UNNUMBERED if speed else time_s - 1, time_s),),
+            )
         hosts.exchange._receiver.receive_messages()
 
     send_frames(1, 2, 3)

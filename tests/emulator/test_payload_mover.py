@@ -6,12 +6,12 @@ from multiprocessing import get_context
 from pathlib import Path
 from random import Random
 
-from lighttime.emulator.checkpoints import PERIOD_VARIABLE
+from lighttime.emulator.checkpoints.period import PERIOD_VARIABLE
 from lighttime.emulator.frame import PayloadPieces
 from lighttime.emulator.generated_payloads import NO_LOSS, InboundBytes
 from lighttime.emulator.pattern import generate_payloads
 from lighttime.emulator.payload_mover import PayloadMover
-from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_DAMAGED, LOST_UNSENT
+from lighttime.ledger.schema import LOST_DAMAGED, LOST_UNSENT
 from lighttime.protocol.bp.header import Header
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import Testbed
@@ -23,7 +23,7 @@ HEADER = Header(0, 0, 1, 1, 1, 0, 1, 1, 0, 1, 1, total_length=SIZE, offset=0, le
 
 
 def transfer_bundles():
-    """Send three bundles. The receiver ignores the first, and the sender damages the second."""
+    """Send the last two of three bundles. The sender damages the first of them."""
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         fds = [stack.enter_context(tempfile.TemporaryFile()).fileno() for _ in range(2)]
@@ -32,7 +32,7 @@ def transfer_bundles():
         sender.wait_until_idle()
         os.pwrite(fds[0], b"damage", SIZE + 9)
         inbound = InboundBytes(0)
-        for sequence in range(3):
+        for sequence in (1, 2):
             position = sequence * SIZE
             for ranges in ([0, 100, 200, SIZE], [100, 200]):
                 pieces = PayloadPieces(SIZE, ranges, False)
@@ -40,10 +40,8 @@ def transfer_bundles():
                 sender.send_frame(
                     1, pieces, [(position + start, end - start) for start, end in bounds]
                 )
-                if sequence:
-                    receiver.receive_frame(pieces, position, inbound)
-            if sequence:
-                receiver.verify_bundles(HEADER, sequence, 1, position, (), inbound)
+                receiver.receive_frame(pieces, position, inbound)
+            receiver.verify_bundles(HEADER, sequence, 1, position, (), inbound)
         receiver.create_barrier().result()
         return list(receiver.regenerations), inbound.loss_cause, os.pread(fds[1], 2 * SIZE, SIZE)
 
@@ -69,9 +67,9 @@ def send_without_a_socket():
         return [inbound.loss_cause for _, inbound in frames]
 
 
-def test_restart_explains_no_connection_failure_after_the_receiver_listens():
+def test_nothing_explains_a_connection_failure():
     with ProcessPoolExecutor(1, get_context("fork")) as executor:
-        assert executor.submit(send_without_a_socket).result() == [LOST_AT_RECEIVER, LOST_UNSENT]
+        assert executor.submit(send_without_a_socket).result() == [LOST_UNSENT, LOST_UNSENT]
 
 
 def verify_green_bundles():

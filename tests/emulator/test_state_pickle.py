@@ -1,18 +1,20 @@
 """A node that is restored from its pickle continues exactly as the original would."""
 
+import os
+import pickle
 from functools import partial
 from random import Random
 
 import numpy as np
 import pytest
 
-from lighttime.emulator.in_process import Simulation, run_in_process
 from lighttime.emulator.checkpoints.state_pickle import (
     PluginStateError,
     SharedObjects,
     decode_state,
     encode_state,
 )
+from lighttime.emulator.in_process import Simulation, run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.resolve import build_run_config
@@ -117,11 +119,11 @@ def test_views_remain_aliases_and_the_input_is_not_copied(run_config):
 
 
 def test_long_chain_of_objects_needs_no_recursion(run_config):
-    timer = CallbackTimer(print)
+    timer = CallbackTimer(list)
     for _ in range(3000):
         timer = CallbackTimer(timer.fire)
     timer, length = copy_state(timer, run_config), 0
-    while timer.callback is not print:
+    while timer.callback is not list:
         timer, length = timer.callback.__self__, length + 1
     assert length == 3000
 
@@ -130,3 +132,28 @@ def test_long_chain_of_objects_needs_no_recursion(run_config):
 def test_code_of_a_plugin_is_refused(run_config, plugin_object):
     with pytest.raises(PluginStateError, match="test_state_pickle"):
         copy_state([plugin_object], run_config)
+
+
+class Reduction:
+    def __init__(self, function, *arguments):
+        self.reduction = function, arguments
+
+    def __reduce__(self):
+        return self.reduction
+
+
+@pytest.mark.parametrize(
+    "root",
+    [
+        os.getpid,
+        eval,
+        run_in_process,  # a function of a module that has state classes
+        SharedObjects,  # a class of the project that is no state
+        Reduction(getattr, CallbackTimer, "__init__"),
+        Reduction(getattr, [], "append"),
+        Reduction(np.ndarray, (1,), "O"),
+    ],
+)
+def test_pickle_that_names_anything_but_state_is_refused(run_config, root):
+    with pytest.raises(pickle.UnpicklingError, match="of a node's state"):
+        decode_state(pickle.dumps(root) + pickle.dumps([]), SharedObjects(run_config), {})

@@ -1,16 +1,12 @@
 """In an unpaced run, a release takes effect on the disk only after the next hop's sync."""
 
-import shutil
 from functools import partial
 from random import Random
 
 import pytest
 
-from lighttime.emulator.ledger_prefix import OutdatedStoreError
-from lighttime.emulator.recomputation import replay_frame_log
-from lighttime.emulator.sync.frame_message import MessageHeader
 from lighttime.ledger import schema
-from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
+from lighttime.plan.constants import EXPEDITED
 from lighttime.protocol.custody.recovery import DurableState
 from tests.support.custody_order import (
     check_custody_order,
@@ -94,61 +90,3 @@ def test_node_waits_while_it_retains_too_many_released_bytes(monkeypatch):
     # Each node stores 4 MB in all. The rest is for live copies and for the allocator's growth.
     assert max(store.get_payload_size() for store in run.stores) < 5 * max_retained_size
     assert sum(len(store.copy_image().list_bundles(schema.DELIVER)) for store in run.stores) == 200
-
-
-def make_pair_config(crashes):
-    contacts, flows = both_ways("a", "b", 0, 4000), [make_flow("a", "b", count=10, interval=200)]
-    return make_run_config(contacts, flows, crashes=crashes, payload_mode="virtual")
-
-
-def restart_source(host):
-    """Return a new process of node a, with the frame log of an earlier one."""
-    run_config = host.contexts[0].run_config
-    source, destination = host.syncs[0], host.syncs[1]
-    log = source.inbox.log
-    while True:
-        sync = min(source, destination, key=lambda sync: sync.inbox.get_next_time())
-        if (time := sync.inbox.get_next_time()) > 2900 * SECOND:
-            break
-        sync.node.run_event(time)
-        sync.collect_frames()
-        for message in sync.take_messages():
-            descriptor = memoryview(sync.number_message(message).descriptor)
-            inbox, header = host.syncs[message.receiver].inbox, MessageHeader(descriptor)
-            inbox.accept_message(header, descriptor)
-            inbox.log.append_descriptor(header.descriptor, header.latest_time)
-    log.write_chunk(run_config.plan.end)
-
-    restarted = host.start_node(0)
-    restarted.inbox.log = log
-    return restarted
-
-
-CRASHES = [("a", 3000, 10), ("a", 3500, 10)]
-
-
-@pytest.mark.parametrize("crash_count", range(3))
-@pytest.mark.parametrize("unsynced_time", [0, NEVER])
-def test_replay_confirms_only_what_the_next_hop_has_synced(monkeypatch, crash_count, unsynced_time):
-    monkeypatch.setattr("lighttime.emulator.committer.MAX_BUFFERED_ROWS", 10)
-    run_config = make_pair_config(CRASHES[:crash_count])
-    with start_local_nodes(run_config, lambda _: SlowStore(lambda: 1, 100)) as host:
-        restarted = restart_source(host)
-        host.table.unsynced_times[1] = unsynced_time
-        replay_frame_log(host.contexts[0], restarted, None)
-        committer = restarted.node.committer
-        committer.add_commit_point(restarted.node.agent)
-        committer.write_commit(restarted.node.now, True)
-        image = committer.store.copy_image()
-    reverted = {(0, 9)} if crash_count else set()  # no commit point follows the last release
-    assert image.list_held_bundles(read_applying_tentative) == reverted
-    expected = reverted if unsynced_time else {(0, sequence) for sequence in range(10)}
-    assert image.list_held_bundles(DurableState) == expected
-
-
-def test_replay_detects_a_store_that_was_deleted_before_a_scripted_crash():
-    with start_local_nodes(make_pair_config(CRASHES)) as host:
-        restarted = restart_source(host)
-        shutil.rmtree(host.contexts[0].store_directory)
-        with pytest.raises(OutdatedStoreError, match="the store ends at plan time 0"):
-            replay_frame_log(host.contexts[0], restarted, None)

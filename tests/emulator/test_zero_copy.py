@@ -38,8 +38,7 @@ def test_extent_is_retired_only_after_its_last_file_range_is_released(pair):
     assert node.payloads.index.retired_extents == [(0, PAYLOAD_SIZE)]
 
 
-@pytest.mark.parametrize("is_sender_alive", [True, False])
-def test_payload_is_used_only_while_its_sender_is_alive(pair, is_sender_alive):
+def test_receiver_stores_the_bytes_of_a_file_range(pair):
     sender, receiver = pair
     receiver.node.run_event(0)
     frame_time = sender.node.outbox[0][1].time
@@ -48,9 +47,7 @@ def test_payload_is_used_only_while_its_sender_is_alive(pair, is_sender_alive):
     while sender.is_blocked():
         receiver.loop.poll(0)
         sender.loop.poll(0)
-    if not is_sender_alive:
-        sender.outbox.sender.connections[1].close()
     receiver.read_input()
     assert receiver.node.get_next_time() == frame_time
     stored = os.pread(receiver.node.committer.store.flush_payloads(), PAYLOAD_SIZE, 0)
-    assert any(stored) == is_sender_alive
+    assert any(stored)

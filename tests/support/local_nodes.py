@@ -7,9 +7,9 @@ from pathlib import Path
 
 import numpy as np
 
+from lighttime.emulator.checkpoints.config import CheckpointConfig
 from lighttime.emulator.context import STATUS_WIDTH, NodeContext
 from lighttime.emulator.node import EmulatedNode
-from lighttime.emulator.sync.frame_log import FrameLog
 from lighttime.emulator.sync.lookahead import build_contact_graph
 from lighttime.emulator.sync.scheduler import OPEN_GENERATION, create_schedule, run_scheduler
 from lighttime.emulator.sync.synchronizer import Synchronizer
@@ -34,7 +34,7 @@ class LocalNodes:
             self.start_node(node)
 
     def start_node(self, node):
-        """Start `node`, or a new incarnation of it, with an empty store and frame log."""
+        """Start `node`, or a new incarnation of it, with an empty store."""
         directory = Path(tempfile.mkdtemp(dir=self._directory))
         store = self._resources.enter_context(closing(self._create_store(directory / "store")))
         context = self.contexts[node] = NodeContext(
@@ -45,14 +45,14 @@ class LocalNodes:
             runtime_directory=self._directory,
             capture_directory=directory,
             store_directory=directory / "store",
-            frame_directory=directory,
+            checkpoints=CheckpointConfig(directory, self._directory, None, self.nodes, []),
             status=memoryview(bytearray(8 * STATUS_WIDTH)).cast("q"),
             is_store_disposable=False,
             open_store=lambda: store,
         )
         emulated_node = EmulatedNode(self.run_config, node, store)
         emulated_node.committer.confirmed_time = -1  # as in an unpaced run
-        sync = Synchronizer(context, emulated_node, FrameLog(directory / "log", 0))
+        sync = Synchronizer(context, emulated_node, False)
         self.syncs[node] = sync
         self.call_with_scheduler(sync.join_host)
         return sync

@@ -5,10 +5,10 @@ from concurrent.futures import Future
 from functools import partial
 
 from lighttime.emulator import unpaced_loop
-from lighttime.emulator.checkpoints import Checkpoints
+from lighttime.emulator.checkpoints.node_checkpoints import NodeCheckpoints
 from lighttime.emulator.context import PHASE_FINISHED, STATUS_PHASE
 from lighttime.emulator.node_status import StatusWriter
-from lighttime.emulator.recomputation import open_successor
+from lighttime.emulator.node_store import open_successor
 from lighttime.emulator.sync.table import IS_CLOSING
 from lighttime.plan.constants import MILLISECOND
 from lighttime.store.memory import MemoryStore
@@ -91,7 +91,7 @@ class SteppedRun:
         self._turns[node].acquire()
         try:
             status = StatusWriter(context, sync)
-            loop = unpaced_loop.UnpacedLoop(context, sync, status, Checkpoints(context))
+            loop = unpaced_loop.UnpacedLoop(context, sync, status, NodeCheckpoints(context))
             loop.run_until_stop()
             while sync.node.has_crashed:
                 sync.node.committer.store.close()
