@@ -41,7 +41,7 @@ class Manifest(msgspec.Struct, frozen=True):
     is_audited: bool = False
     failure: str = ""
     is_rebuilt: bool = False  # from the hosts
-    format_version: Literal[3] = 3
+    format_version: Literal[4] = 4
 
 
 def get_lock_path(

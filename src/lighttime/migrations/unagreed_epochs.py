@@ -7,7 +7,7 @@ derives that once from the hosts' disks, and begins an agreed epoch.
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from lighttime.migrations.run_records import FORMAT_VERSION, UNAGREED_EPOCH_FORMAT
+from lighttime.migrations.run_records import UNAGREED_EPOCH_FORMAT
 
 if TYPE_CHECKING:
     from lighttime.cluster.manifest import Manifest
@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
 def is_unagreed(layout: "Layout") -> bool:
     """Return whether a release up to 0.4.0 began this epoch of a paced run. No node runs in it."""
-    return layout.speed is not None and layout.epoch_format != FORMAT_VERSION
+    return layout.speed is not None and layout.epoch_format <= UNAGREED_EPOCH_FORMAT
 
 
 def derive_required_epoch(

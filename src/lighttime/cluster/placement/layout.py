@@ -148,7 +148,7 @@ class Assignment(msgspec.Struct, frozen=True):
     layout: Layout
     host: int
     origin: Origin = Origin()
-    format_version: Literal[3] = 3
+    format_version: Literal[4] = 4
 
     def get_nodes(self) -> list[int]:
         return self.layout.get_nodes(self.host)
