@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import statistics
 import sys
 import time
 from collections import Counter
@@ -15,6 +16,7 @@ from tests.support.cluster import read_summary
 from verification.history_check.checker import HistoryChecker, Violation
 from verification.history_check.faults import FaultInjector
 from verification.history_check.light_time import ArrivalBound
+from verification.history_check.network import enter_private_network
 from verification.history_check.priority import find_reordered_bundles
 from verification.history_check.refusals import RefusalChecker
 from verification.history_check.system import System
@@ -40,6 +42,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     hosts = parser.add_mutually_exclusive_group()
     hosts.add_argument("--daemons", type=int, default=0, help="number of loopback daemons")
     hosts.add_argument("--hosts", type=parse_path, help="hosts file; inject the faults yourself")
+    add_option("--failover", type=float, default=0, help="its timeout in seconds; no operator acts")
     add_option("--voter-only", action="store_true", help="the last daemon only votes")
     add_option("--no-mirror", action="store_true", help="stores have witnesses, and no mirrors")
     add_option("--damage", action="store_true", help="damage payloads instead of replacing disks")
@@ -57,6 +60,8 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     options = parser.parse_args(arguments)
     if (options.voter_only or options.no_mirror) and options.daemons < 2:
         parser.error("--voter-only and --no-mirror need --daemons 2 or more")
+    if options.failover and (options.daemons - options.voter_only < 2 or options.no_mirror):
+        parser.error("--failover needs mirrors, and so --daemons 2 or more")
     return options
 
 
@@ -145,6 +150,7 @@ def run_check(options: argparse.Namespace) -> dict:
         "faults": injector.counts,
         "outcomes": outcomes,
         "refusals": refusals.cause_counts,
+        "outages": injector.host_faults.outages,
         "violations": violations,
     }
     (options.out / "result.json").write_text(json.dumps(result, indent=1))
@@ -152,7 +158,13 @@ def run_check(options: argparse.Namespace) -> dict:
 
 
 def main() -> int:
-    result = run_check(parse_options())
+    options = parse_options()
+    if options.failover:
+        enter_private_network()
+    result = run_check(options)
+    if outages := result["outages"]:
+        seconds = statistics.median(outages), max(outages)
+        print("served after the timeout: median {:.1f} s, at most {:.1f} s".format(*seconds))
     for section in ("faults", "outcomes", "refusals"):
         counts = ", ".join(f"{name} {count:,}" for name, count in sorted(result[section].items()))
         print(f"{section}: {counts}")

@@ -14,6 +14,7 @@ from typing import TextIO
 
 from lighttime.emulator.context import PHASE_RUNNING
 from verification.history_check.disks import fill_disk, remove_filler
+from verification.history_check.failover_faults import FailoverFaults
 from verification.history_check.host_faults import HostFaults
 from verification.history_check.service import Service
 from verification.history_check.system import System
@@ -23,6 +24,8 @@ MAX_DOWNTIME_S = 1.0
 RESTART_TIMEOUT_S = 2.0
 # A restart loses segments, and a later bundle may arrive before their retransmission.
 NODE_RESTART_FAULTS = ("kill node", "kill recovering node", "kill host")
+# With --failover, `resume` would act as an operator after these, or they could remove a host.
+OPERATOR_FAULTS = ("kill launcher", "kill daemon", "pause daemon", "kill host", "full disk")
 
 
 def _send_signal(pid: int | None, signal_number: int) -> bool:
@@ -48,6 +51,8 @@ class FaultInjector:
         self._target = ""  # of the current fault, for `log`
         self.counts: Counter[str] = Counter()
         self.host_faults = HostFaults(system, self._random)
+        if options.failover:
+            self.host_faults = FailoverFaults(system, self._random, options.failover)
 
     def inject_faults(self, signal_count: int) -> None:
         """Inject shuffled rounds of faults until `signal_count` kills and pauses."""
@@ -92,6 +97,8 @@ class FaultInjector:
         for name, group in services:
             faults.append((f"kill {name}", partial(self._kill_service, group)))
             faults.append((f"pause {name}", partial(self._pause_service, group)))
+        if self._options.failover:
+            return [fault for fault in faults if fault[0] not in OPERATOR_FAULTS]
         if self._options.full_relay:
             return [fault for fault in faults if fault[0] not in NODE_RESTART_FAULTS]
         return faults

@@ -54,6 +54,7 @@ class HostFaults:
         self._all_indexes = list(range(len(system.daemons)))
         self._backup_path = system.testbed.directory / "backup"
         self.violations: list[Violation] = []
+        self.outages: list[float] = []  # seconds from `failover_timeout` until a client is served
 
     def list_faults(self) -> list[tuple[str, list[int], Callable[[int], bool]]]:
         """Return each fault's name, the indexes that it can take, and its method."""

@@ -3,7 +3,7 @@
 import signal
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
@@ -12,8 +12,9 @@ REPOSITORY_ROOT = Path(__file__).parents[2]
 class Service:
     """`is_killed` and `is_paused` distinguish injected faults from failures."""
 
-    def __init__(self, log_path: Path, *arguments: object) -> None:
+    def __init__(self, log_path: Path, *arguments: object, prefix: Sequence[str] = ()) -> None:
         self.log_path = log_path
+        self._prefix = prefix
         self.arguments = arguments
         self.start_process()
 
@@ -21,7 +22,14 @@ class Service:
         self.is_killed = self.is_paused = False
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(
-                [sys.executable, "-X", "faulthandler", "-m", *map(str, self.arguments)],
+                [
+                    *self._prefix,
+                    sys.executable,
+                    "-X",
+                    "faulthandler",
+                    "-m",
+                    *map(str, self.arguments),
+                ],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

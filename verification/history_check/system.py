@@ -9,7 +9,7 @@ import socket
 import subprocess
 import time
 from argparse import Namespace
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from random import Random
 
@@ -26,6 +26,7 @@ from tests.support.cluster import Testbed, wait_until
 from verification.history_check import records
 from verification.history_check.clients import ClientConfig
 from verification.history_check.disks import Interval, monitor_disk, mount_disk
+from verification.history_check.network import Network
 from verification.history_check.service import Service
 from verification.history_check.watchdog import BLOCKED_TIMEOUT_S, Watchdog, describe_process
 from verification.history_check.workload import (
@@ -43,6 +44,7 @@ EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 EXTERNAL_RATE_FACTOR = 0.2  # a TCPCL session receives one bundle at a time
 RECOVERY_TIMEOUT_S = 60.0  # for a node to serve again, beyond the time for which its disk is full
 STACK_DUMP_TIMEOUT_S = 2.0
+OPERATOR_TIMEOUT_S = 3600  # the `failover_timeout` without --failover, so that only `resume` acts
 # How long a node may take to notice free space. A mirror polls its disk, and may be paused for 6 s.
 LOCAL_DISK_DELAY_S = 1.0
 MIRROR_DISK_DELAY_S = 10.0
@@ -100,7 +102,7 @@ class System(contextlib.ExitStack):
         plan = load_scenario(scenario_path).plan
         routes = choose_routes(plan, options.routes, Random(options.seed))
         # A TCPCL listener is on its host's loopback interface, and its peer reads no reports.
-        if not options.hosts and not self.allows_corruption:
+        if not (options.hosts or options.failover or self.allows_corruption):
             ports = next(self._free_ports), next(self._free_ports)
             external_route, listener_arguments = create_external_route(plan, ports)
             routes.append(external_route)
@@ -141,14 +143,18 @@ class System(contextlib.ExitStack):
         options, indexes = self._options, sorted(indexes)
         lines = [f'key_file = "{self.testbed.key_file.name}"']
         lines += ["mirror = false"] * options.no_mirror
+        lines.append(f'failover_timeout = "{options.failover or OPERATOR_TIMEOUT_S} s"')
         for index in indexes:
             is_voter_only = options.voter_only and index == options.daemons - 1
             lines += ["[[hosts]]", f'name = "{self.daemon_directories[index].name}"']
-            lines += ['address = "127.0.0.1"', f"port = {self._ports[index]}"]
+            lines += [f'address = "{self._get_address(index)}"', f"port = {self._ports[index]}"]
             lines.append("voter_only = true" if is_voter_only else "weight = 1")
         path = self._directory / f"hosts-{'-'.join(map(str, indexes))}.toml"
         path.write_text("\n".join(lines) + "\n")
         return path
+
+    def _get_address(self, index: int) -> str:
+        return self.network.get_address(index) if self._options.failover else "127.0.0.1"
 
     def get_daemon_index(self, layout: Layout, host: int) -> int:
         names = [directory.name for directory in self.daemon_directories]
@@ -269,17 +275,21 @@ class System(contextlib.ExitStack):
     def start_command(self, log_name: str, *arguments: object) -> Service:
         return self._start_service(log_name, "lighttime", *arguments)
 
-    def _start_service(self, name: str, *arguments: object) -> Service:
-        service = Service(self._directory / "logs" / f"{name}.txt", *arguments)
+    def _start_service(self, name: str, *arguments: object, prefix: Sequence[str] = ()) -> Service:
+        service = Service(self._directory / "logs" / f"{name}.txt", *arguments, prefix=prefix)
         self.callback(service.kill_process)
         return service
 
     def _start_daemons(self, disks: list[Path]) -> Path:
         key_file = self.testbed.key_file
+        if self._options.failover:
+            self.network = self.enter_context(Network(len(disks)))
         for index, disk in enumerate(disks):
             directory, port = disk / f"host{index}", next(self._free_ports)
             options = ("--port", port, "--directory", directory, "--key-file", key_file)
-            self.daemons.append(self.start_command(directory.name, "host", *options))
+            arguments = ("lighttime", "host", "--address", self._get_address(index), *options)
+            prefix = self.network.get_command_prefix(index) if self._options.failover else []
+            self.daemons.append(self._start_service(directory.name, *arguments, prefix=prefix))
             self.daemon_directories.append(directory)
             self._ports.append(port)
             wait_until(self.daemons[-1].log_path.read_text, f"{directory.name} listens")
@@ -288,7 +298,7 @@ class System(contextlib.ExitStack):
     def _start_clients(self, route: Route) -> None:
         options = self._options
         rate = options.rate
-        outage_timeout = RECOVERY_TIMEOUT_S + options.full_duration
+        outage_timeout = RECOVERY_TIMEOUT_S + max(options.full_duration, 4 * options.failover)
         if options.hosts:  # the user decides how long a fault lasts
             outage_timeout = options.duration + options.drain_timeout
         roles = [

@@ -3,12 +3,14 @@
 import os
 import shlex
 from collections.abc import Callable
+from pathlib import Path
 from typing import Final
 
 import typer
 
-from lighttime.analysis.summary import read_summary
+from lighttime.analysis.summary import Summary, read_summary
 from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.launch.monitor import MissingHostsError
 from lighttime.cluster.launch.progress import show_progress
 from lighttime.cluster.local.stack_dumps import enable_stack_dumps
 from lighttime.cluster.manifest import MANIFEST_NAME, RunError, read_manifest
@@ -18,6 +20,14 @@ from lighttime.plan.units import describe_duration
 from lighttime.store.errors import DiskFullError
 
 EXIT_INCOMPLETE: Final = 1
+
+
+def _print_summary(run_directory: Path) -> Summary:
+    from lighttime.cli.audit import print_summary
+
+    summary = read_summary(run_directory)
+    print_summary(summary)
+    return summary
 
 
 def launch_and_report(
@@ -36,17 +46,16 @@ def launch_and_report(
         has_run = os.path.exists(run_directory / MANIFEST_NAME)
         if isinstance(error, OSError) and not has_run:
             raise
+        if isinstance(error, MissingHostsError):
+            _print_summary(run_directory)
         typer.echo(f"error: {describe_error(error) or 'interrupted'}", err=True)
         if has_run:
             command = shlex.join(["lighttime", "resume", str(run_directory)])
             typer.echo(f"The run is incomplete; `{command}` completes it.", err=True)
         raise typer.Exit(EXIT_INCOMPLETE) from error
 
-    from lighttime.cli.audit import print_summary
-
-    summary = read_summary(run_directory)
     manifest = read_manifest(run_directory)
-    print_summary(summary)
+    summary = _print_summary(run_directory)
     speed = manifest.layout.speed
     if speed is not None:
         max_lag_ms = max(node.max_lag for node in manifest.closed_nodes) / MILLISECOND

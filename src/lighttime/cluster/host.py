@@ -15,6 +15,9 @@ class HostStatus(msgspec.Struct):
     epoch: int = -1  # -1 if the host has no record of the run
     epoch_id: str = ""
     known_epoch: int = -1  # the latest that its voter knows to be chosen
+    base_epoch_id: str = ""  # of that epoch's layout
+    is_standby: bool = False  # a failover has ended its nodes, and may start them again
+    failover_problem: str = ""  # why a failover that is due cannot proceed
     missing_voters: list[str] = []  # without which it cannot confirm `epoch` and start its nodes
     host_name: str = ""  # in its assignment
     daemon_id: str = ""  # random, for each daemon process

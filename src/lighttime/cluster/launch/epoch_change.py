@@ -10,8 +10,7 @@ from msgspec.structs import replace
 
 from lighttime.client.endpoints import ENDPOINTS_FILE_NAME
 from lighttime.cluster.consensus.directory_voter import find_original_directory, has_begun_epoch
-from lighttime.cluster.consensus.proposer import Survey, announce_record
-from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.consensus.proposer import Survey
 from lighttime.cluster.errors import RunError
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import (
@@ -19,23 +18,26 @@ from lighttime.cluster.launch.deployment import (
     describe_outdated_directory,
     describe_takeover,
 )
-from lighttime.cluster.launch.provisioning import has_damaged_input, identify_epoch, install_epoch
+from lighttime.cluster.launch.epoch_proposal import EpochProposal, OutdatedStoreError
+from lighttime.cluster.launch.failover_follower import read_latest_manifest
+from lighttime.cluster.launch.provisioning import (
+    has_damaged_input,
+    identify_epoch,
+    install_epoch,
+    place_on_hosts,
+)
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.manifest import Manifest, read_manifest, update_manifest
-from lighttime.cluster.placement.commit_extents import describe_outdated_store
 from lighttime.cluster.placement.epochs import (
     HostInventory,
     check_host_names,
     find_required_epoch,
-    lacks_current_replica,
-    plan_epoch,
 )
 from lighttime.cluster.placement.layout import (
-    HostEntry,
     Layout,
     restore_launcher_keys,
-    strip_launcher_keys,
 )
+from lighttime.cluster.placement.shares import can_move_nodes
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.migrations.unagreed_epochs import derive_required_epoch, is_unagreed
 from lighttime.plan.errors import InputError
@@ -43,7 +45,6 @@ from lighttime.transport.cluster_key import read_key
 
 _MAX_ATTEMPT_COUNT: Final = 10
 _MAX_BACKOFF_S: Final = 0.5
-_COMMIT_TIMEOUT_S: Final = 5.0
 
 
 def renew_epoch(
@@ -67,6 +68,7 @@ def describe_missing_majority(run_directory: Path, manifest: Manifest) -> str:
     """Say why `resume` would refuse the run for lack of voters, or return ""."""
     if not manifest.layout.has_voters():
         return ""
+    manifest = read_latest_manifest(manifest)
     voters = Voters.open_for_launcher(run_directory, manifest, manifest.layout.hosts)
     with contextlib.closing(voters):
         survey = voters.survey_voters()
@@ -109,17 +111,6 @@ def _describe_forced_epoch(layout: Layout, survey: Survey) -> str:
     )
 
 
-def _select_hosts(layout: Layout, hosts_file: HostsFile | None) -> list[HostEntry]:
-    if hosts_file is None:
-        return layout.hosts
-    if layout.has_voters():
-        return hosts_file.hosts
-    identities = {host.get_identity() for host in layout.hosts}
-    kept_hosts = [host for host in hosts_file.hosts if host.get_identity() in identities]
-    # If all are kept, the others would get no nodes.
-    return kept_hosts if len(kept_hosts) == len(identities) else hosts_file.list_workers()
-
-
 def _is_same_key(key_file: str, previous_key_file: str) -> bool:
     if key_file == previous_key_file:
         return True
@@ -127,6 +118,66 @@ def _is_same_key(key_file: str, previous_key_file: str) -> bool:
         return read_key(Path(key_file)) == read_key(Path(previous_key_file))
     except InputError:  # the previous key is lost
         return False
+
+
+class _Proposal(EpochProposal):
+    """An epoch that a command of `run_directory`, which has `manifest`, begins."""
+
+    def __init__(
+        self,
+        run_directory: Path,
+        manifest: Manifest,
+        hosts_file: HostsFile | None,
+        deployment: Deployment,
+        voters: Voters | None,
+        survey: Survey | None,
+    ) -> None:
+        super().__init__(manifest.layout, deployment, voters, survey)
+        self._run_directory, self._manifest, self._hosts_file = run_directory, manifest, hosts_file
+        self._has_placed_nodes = False
+
+    def _deactivate_host(self, host: Host) -> None:
+        host.kill_nodes(self._layout.epoch)
+
+    def _identify_epoch(self, next_layout: Layout) -> Layout:
+        if hosts_file := self._hosts_file:
+            timeout = hosts_file.failover_timeout
+            next_layout = replace(next_layout, failover_timeout=timeout, lost_hosts=[])
+        return identify_epoch(self._run_directory, replace(next_layout, base_epoch_id=""))
+
+    def _plan_layout(
+        self, inventories: list[HostInventory], required_epoch: int, *, is_forced: bool
+    ) -> Layout:
+        """If an added host would get no node, place all nodes as a new run would."""
+        layout = self._layout
+        planned = super()._plan_layout(inventories, required_epoch, is_forced=is_forced)
+        if self._has_placed_nodes or not (self._hosts_file and can_move_nodes(layout)):
+            return planned
+        used_names = {host.name for host in layout.hosts}
+        used_names.update(map(planned.get_host_name, planned.node_hosts))
+        if all(host.name in used_names for host in self._hosts_file.list_workers()):
+            return planned
+        home_hosts = place_on_hosts(self._run_directory / "input", self._hosts_file)
+        self._layout, self._has_placed_nodes = replace(layout, home_hosts=home_hosts), True
+        return super()._plan_layout(inventories, required_epoch, is_forced=is_forced)
+
+    def _find_required_epoch(self, inventories: list[HostInventory]) -> int:
+        manifest, layout, survey = self._manifest, self._layout, self._survey
+        if is_unagreed(layout):
+            return derive_required_epoch(self._run_directory, manifest, inventories)
+        has_started = survey.record.has_started if survey else manifest.served_epoch == layout.epoch
+        may_lack_start = survey is None or survey.may_lack_start(inventories)
+        may_have_started = may_lack_start and self._is_deployed()
+        return find_required_epoch(layout, has_started, inventories, may_have_started)
+
+    def _is_deployed(self) -> bool:
+        """Return whether the directory that began the epoch has seen all hosts install it."""
+        manifest, layout = self._manifest, self._layout
+        if not layout.hosts or has_begun_epoch(self._run_directory, manifest, layout):
+            return manifest.is_deployed
+        directory = find_original_directory(layout)
+        original = read_manifest(directory) if directory else None
+        return bool(original and original.is_deployed and original.layout.epoch == layout.epoch)
 
 
 class _Attempt:
@@ -138,13 +189,14 @@ class _Attempt:
         self.manifest = manifest
         self._run_directory = run_directory
         self._force = force
-        self._hosts = _select_hosts(manifest.layout, hosts_file)
+        self._hosts_file = hosts_file
+        self._hosts = hosts_file.hosts if hosts_file else manifest.layout.hosts
         self._key_file = str(hosts_file.key_file) if hosts_file else manifest.key_file
         manifest = replace(manifest, key_file=self._key_file)
         requested = replace(manifest, layout=replace(manifest.layout, hosts=self._hosts))
         self._deployment = Deployment.open(run_directory, requested)
         self._voters = None
-        if manifest.layout.has_voters():
+        if manifest.layout.hosts:
             self._voters = Voters.open_for_launcher(run_directory, manifest, self._hosts)
 
     def close(self) -> None:
@@ -168,25 +220,36 @@ class _Attempt:
         if takeover := describe_takeover(layout, statuses):
             raise InputError(f"{self._run_directory}: {takeover}")
         check_host_names(layout, self._hosts, [status.host_name for status in statuses])
+        lacks_majority = layout.has_voters() and survey is not None and not survey.has_majority()
         if self._voters and survey:
-            if self._complete_installation(survey, statuses):
+            if lacks_majority and self._complete_installation(survey, statuses):
                 return None
-            self._require_majority(self._voters, survey)
+            if lacks_majority:
+                self._require_force(self._voters, survey)
             if survey.has_pending_epoch() and survey.has_majority() and survey.state.accepted:
                 self._voters.propose_record(survey, survey.state.accepted.record)
                 return None
         if layout.speed is not None and any(status.is_stopping for status in statuses):
             # The directory may be a backup from before the stop, which a replaced host must learn.
             self._update_manifest(is_stopping=True)
-        if self._is_epoch_intact(statuses) and (survey is None or survey.has_majority()):
-            return self._update_manifest(layout=layout)
-        next_layout = self._plan_next_epoch(survey, statuses)
-        if self._voters and survey:
-            record = EpochRecord(strip_launcher_keys(next_layout))
-            if not survey.has_majority():
-                self._voters.run_procedure(announce_record(survey.votes, record))
-            elif self._voters.propose_record(survey, record) != record:
-                return None
+        if self._is_epoch_intact(statuses) and not lacks_majority:
+            changes = {"is_deployed": True, "failure": ""} if layout.base_epoch_id else {}
+            return self._update_manifest(layout=layout, **changes)
+        proposal = _Proposal(
+            self._run_directory,
+            self.manifest,
+            self._hosts_file,
+            self._deployment,
+            self._voters,
+            survey,
+        )
+        has_failed = bool(self.manifest.failure) or any(status.failure for status in statuses)
+        try:
+            next_layout = proposal.choose_epoch(force=self._force, has_failed=has_failed)
+        except OutdatedStoreError as error:
+            raise InputError(f"{self._run_directory}: {error}") from None
+        if next_layout is None:
+            return None
         return self._update_manifest(layout=next_layout, failure="", is_deployed=False)
 
     def _update_manifest(self, **changes: object) -> Manifest:
@@ -201,19 +264,20 @@ class _Attempt:
         manifest, layout = self.manifest, survey.record.layout
         is_own = has_begun_epoch(self._run_directory, manifest, layout)
         is_unused = manifest.is_rebuilt and not (self._run_directory / ENDPOINTS_FILE_NAME).exists()
-        if not (is_own or is_unused):
+        if not (is_own or is_unused or layout.is_failover_of(manifest.layout)):
             problem = _describe_forced_epoch(manifest.layout, survey)
             raise InputError(
                 f"{self._run_directory}: {problem or describe_outdated_directory(layout)}"
             )
-        layout = restore_launcher_keys(layout, [*manifest.layout.hosts, *self._hosts])
-        self.manifest = replace(manifest, layout=layout, is_deployed=not is_own)
+        layout = restore_launcher_keys(layout, [*manifest.layout.list_members(), *self._hosts])
+        is_deployed = not (is_own or layout.base_epoch_id)
+        self.manifest = replace(manifest, layout=layout, is_deployed=is_deployed)
 
     def _complete_installation(self, survey: Survey, statuses: list[HostStatus]) -> bool:
         """Return True after making voters of the hosts that a dead launcher's epoch had added."""
         manifest = self.manifest
         is_own = has_begun_epoch(self._run_directory, manifest, manifest.layout)
-        if survey.has_majority() or manifest.is_deployed or not is_own:
+        if manifest.is_deployed or manifest.layout.base_epoch_id or not is_own:
             return False
         names = [host.name for host in manifest.layout.hosts]
         added_names = {
@@ -231,8 +295,8 @@ class _Attempt:
         self._deployment.map_hosts(add_voter)
         return True
 
-    def _require_majority(self, voters: Voters, survey: Survey) -> None:
-        if not (survey.has_majority() or self._force):
+    def _require_force(self, voters: Voters, survey: Survey) -> None:
+        if not self._force:
             raise InputError(
                 f"{self._run_directory}: {voters.describe_missing_majority(survey)}. Resume with "
                 "those voters, or save the hosts' bundles with `lighttime extract`. `resume "
@@ -240,83 +304,13 @@ class _Attempt:
             )
 
     def _is_epoch_intact(self, statuses: list[HostStatus]) -> bool:
-        manifest = self.manifest
+        manifest, hosts_file = self.manifest, self._hosts_file
         identities = {host.get_identity() for host in manifest.layout.hosts}
         return (
             {host.get_identity() for host in self._hosts} == identities
             and _is_same_key(self._key_file, manifest.key_file)
+            and (not hosts_file or hosts_file.failover_timeout == manifest.layout.failover_timeout)
             and not manifest.failure
             and can_continue_epoch(manifest.layout, statuses)
             and not any(self._deployment.map_hosts(lambda _, host: has_damaged_input(host)))
         )
-
-    def _find_required_epoch(self, survey: Survey | None, inventories: list[HostInventory]) -> int:
-        manifest, layout = self.manifest, self.manifest.layout
-        if is_unagreed(layout):
-            return derive_required_epoch(self._run_directory, manifest, inventories)
-        has_started = survey.record.has_started if survey else manifest.served_epoch == layout.epoch
-        may_lack_start = survey is None or survey.may_lack_start(inventories)
-        may_have_started = may_lack_start and self._is_deployed()
-        return find_required_epoch(layout, has_started, inventories, may_have_started)
-
-    def _is_deployed(self) -> bool:
-        """Return whether the directory that began the epoch has seen all hosts install it."""
-        manifest, layout = self.manifest, self.manifest.layout
-        if not layout.hosts or has_begun_epoch(self._run_directory, manifest, layout):
-            return manifest.is_deployed
-        directory = find_original_directory(layout)
-        original = read_manifest(directory) if directory else None
-        return bool(original and original.is_deployed and original.layout.epoch == layout.epoch)
-
-    def _describe_outdated_store(self, survey: Survey | None, required_epoch: int) -> str:
-        """A node asks only the listed hosts, and only about its own store."""
-        layout, voters = self.manifest.layout, self._voters
-        if voters is None or survey is None or layout.is_forced:
-            return ""
-        listed_names = {host.name for host in self._hosts}
-        votes = survey.votes
-        # One daemon can be reached under two names.
-        listed_daemons = {votes[name].incarnation for name in listed_names & votes.keys()}
-        names = {name for name, vote in votes.items() if vote.incarnation not in listed_daemons}
-        witnesses = voters.read_commit_extents(dict.fromkeys(names | listed_names), required_epoch)
-        deadline = time.monotonic() + _COMMIT_TIMEOUT_S
-        while True:  # a running node sends a frame to its mirror before it writes its own log
-            sources = voters.read_commit_extents(dict.fromkeys(listed_names), required_epoch)
-            if silent_names := listed_names - (witnesses.keys() & sources.keys()):
-                name = min(silent_names)
-                raise RunError(f"host {name} did not list its commits: {voters.errors[name]}")
-            problem = describe_outdated_store(layout, witnesses, sources)
-            if not problem or time.monotonic() > deadline:
-                return problem
-            time.sleep(_MAX_BACKOFF_S)
-
-    def _plan_next_epoch(self, survey: Survey | None, statuses: list[HostStatus]) -> Layout:
-        layout, deployment = self.manifest.layout, self._deployment
-        has_failed = bool(self.manifest.failure) or any(status.failure for status in statuses)
-        needs_force = has_failed or (survey is not None and not survey.has_majority())
-
-        def plan_layout(inventories: list[HostInventory]) -> Layout:
-            epoch = self._find_required_epoch(survey, inventories)
-            is_forced = (self._force and layout.speed is not None) and (
-                needs_force or lacks_current_replica(layout, inventories, epoch)
-            )
-            return plan_epoch(layout, self._hosts, inventories, epoch, is_forced=is_forced)
-
-        def deactivate_host(index: int, host: Host) -> None:
-            if inventories[index].name:
-                host.kill_nodes(layout.epoch)
-
-        inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
-        next_layout = plan_layout(inventories)  # a refusal at this point leaves the nodes running
-        if problem := self._describe_outdated_store(survey, next_layout.required_epoch):
-            if not self._force:
-                raise InputError(f"{self._run_directory}: {problem}")
-            needs_force = True
-            next_layout = plan_layout(inventories)
-        is_final = next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames
-        if layout.speed is not None and not is_final:
-            deployment.map_hosts(deactivate_host)
-            next_layout = plan_layout(deployment.map_hosts(lambda _, host: host.get_inventory()))
-        if survey and survey.has_forced_record():
-            next_layout = replace(next_layout, is_forced=True)
-        return identify_epoch(self._run_directory, next_layout)

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 from lighttime.client.held_bundles import describe_export_damage, lacks_payloads, restore_payloads
+from lighttime.cluster.launch.failover_follower import read_latest_manifest
 from lighttime.cluster.launch.provisioning import hold_daemons
 from lighttime.cluster.local.inventory import ReplicaVersion
 from lighttime.cluster.local.process_lock import hold_file_lock
@@ -82,6 +83,7 @@ def _fetch_from_hosts(
     problems: list[str] = []
     if not manifest.layout.hosts:
         return problems
+    manifest = read_latest_manifest(manifest)
     sources, has_ended = _list_sources(manifest, problems), bool(manifest.closed_nodes)
 
     def fetch_next_replicas(selected_nodes: list[int], directory: Path) -> None:

@@ -8,7 +8,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -22,9 +22,10 @@ from lighttime.cluster.errors import DiskFullTimeoutError, retry_on_full_disk
 from lighttime.cluster.launch import provisioning
 from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.epoch_change import renew_epoch
+from lighttime.cluster.launch.failover_follower import read_latest_manifest, record_failover
 from lighttime.cluster.launch.interrupts import request_stop_on_signal
-from lighttime.cluster.launch.monitor import Monitor, StatusCallback
-from lighttime.cluster.launch.preflight import ResourceModel
+from lighttime.cluster.launch.monitor import MissingHostsError, Monitor, StatusCallback
+from lighttime.cluster.launch.partial_results import audit_partial_results
 from lighttime.cluster.launch.run_recovery import describe_run, fetch_run
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState
@@ -96,19 +97,13 @@ class Launcher:
         if job_count and not in_process:
             raise InputError("--jobs needs --in-process; any other run has one process per node")
         provisioning.check_run_directory(self.run_directory)
-        if hosts_file and run_config.speed is None:  # it has no voters
-            hosts_file = replace(hosts_file, hosts=hosts_file.list_workers())
         with contextlib.ExitStack() as resources:
             machines = [describe_machine(self.run_directory)]
             if hosts_file:
                 key = read_key(hosts_file.key_file)
                 machines = provisioning.hold_daemons(resources, hosts_file.hosts, key)
-            plan = replace(run_config.plan, contacts=run_config.actual)  # outages fill the stores
-            is_paced = run_config.speed is not None
-            model = ResourceModel(plan, run_config.payload_mode, run_config.settings, is_paced)
+            model = provisioning.create_resource_model(run_config)
             layout = provisioning.create_layout(run_config, model, hosts_file, machines)
-            if hosts_file:
-                machines = [machines[hosts_file.hosts.index(host)] for host in layout.hosts]
             if preflight and not in_process:
                 result = provisioning.check_machines(model, layout, machines)
                 raise_problems(result.problems)
@@ -121,7 +116,7 @@ class Launcher:
                 manifest, in_process=in_process, job_count=job_count and int(job_count)
             )
             self._create_run_directory(resources, run_config, manifest)
-            del run_config, plan, model  # hundreds of megabytes, which the run reads from disk
+            del run_config, model  # hundreds of megabytes, which the run reads from disk
             release_free_memory()
             self._complete_run(resources, lambda _, manifest: manifest)
 
@@ -205,6 +200,8 @@ class Launcher:
         with contextlib.ExitStack() as resources:
 
             def renew_manifest(directory: Path, manifest: Manifest) -> Manifest:
+                if not hosts_file:  # `renew_epoch` follows failovers too, but needs their hosts
+                    manifest = record_failover(directory, manifest, read_latest_manifest(manifest))
                 if manifest.layout.hosts:
                     hosts = hosts_file.hosts if hosts_file else manifest.layout.hosts
                     key = read_key(hosts_file.key_file if hosts_file else Path(manifest.key_file))
@@ -247,7 +244,11 @@ class Launcher:
                     self.run_directory, deployment, self._stop_requested, self.on_status, directory
                 )
                 resources.callback(lambda: monitor.deployment.close())
-                monitor.watch_run()
+                try:
+                    monitor.watch_run()
+                except MissingHostsError as error:
+                    text = audit_partial_results(directory, monitor.deployment, self.start_time)
+                    raise MissingHostsError(f"{error}. {text}") from error
         manifest = self._read_manifest()
         frame_directory = HostState(directory, manifest.layout.run_id).frame_directory
         with ThreadPoolExecutor(1) as executor:  # deleting a week's frame logs takes seconds
@@ -274,6 +275,7 @@ class Launcher:
                     raise
                 self.on_warning(restore_paths(str(error), self.run_directory))
                 is_deployable = False  # a stop still reaches the hosts that answer
+                manifest = self._read_manifest()
             if damage and is_deployable:
                 self.on_warning(f"{damage}; collecting the results again")
                 with hold_file_lock(get_lock_path(directory, "audit")):

@@ -3,17 +3,25 @@
 import contextlib
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from threading import Event
 from typing import Final
 
 from lighttime.client.endpoints import ACKNOWLEDGED_DIRECTORY_NAME, UNKNOWN_MARKER_NAME
+from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
 from lighttime.cluster.launch.epoch_change import has_partial_service, renew_epoch
+from lighttime.cluster.launch.failover import Failover
+from lighttime.cluster.launch.failover_follower import (
+    DirectorySite,
+    list_failed_over_hosts,
+    read_latest_manifest,
+    record_failover,
+)
 from lighttime.cluster.launch.provisioning import confirm_for_daemons, deploy_run
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
 from lighttime.cluster.launch.voters import Voters
@@ -29,12 +37,15 @@ from lighttime.cluster.manifest import (
     record_run_failure,
     update_manifest,
 )
+from lighttime.cluster.placement.layout import Layout
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
+from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree
 from lighttime.plan.units import format_count
 from lighttime.store.file_io import create_directory
+from lighttime.transport.cluster_key import read_key
 from lighttime.transport.retry_log import RetryLog
 
 STOP_TIMEOUT_S: Final = 20.0  # how long a requested stop waits for a silent host
@@ -50,12 +61,24 @@ _MAX_NAMED_NODE_COUNT: Final = 3
 StatusCallback = Callable[[RunStatus], None]
 
 
+class MissingHostsError(RunError):
+    """A requested stop cannot close all nodes, because hosts are missing."""
+
+
+def _get_stop_timeout(layout: Layout, statuses: list[HostStatus]) -> float:
+    """Return how long a stop waits for missing hosts, which includes a failover that can begin."""
+    names = {layout.directory.get_voter_name(), *(status.host_name for status in statuses)}
+    timeout = STOP_TIMEOUT_S + layout.failover_timeout / SECOND
+    can_fail_over = EpochRecord(layout).has_majority(names) and timeout < CLOSE_TIMEOUT_S
+    return timeout if can_fail_over else STOP_TIMEOUT_S
+
+
 def _are_nodes_closed(nodes: list[NodeStatus]) -> bool:
     return all(node.phase == PHASE_CLOSED for node in nodes)
 
 
 class Monitor:
-    """Owns `deployment`, and replaces it when another launcher begins a new epoch."""
+    """Owns `deployment`, and replaces it when a failover or a `resume` begins a new epoch."""
 
     def __init__(
         self,
@@ -77,6 +100,7 @@ class Monitor:
         self._snapshot_time = 0.0
         self._stop_time: float | None = None  # when `stop_requested` was first seen
         self._export_failure_count = 0
+        self._failover: Failover | None = None
         self._collection_log = RetryLog("collecting the ledgers")
 
     def watch_run(self) -> None:
@@ -84,15 +108,29 @@ class Monitor:
         layout = self.deployment.layout
         interval = _POLL_INTERVAL_S if layout.speed is None else _PACED_POLL_INTERVAL_S
         try:
-            while not self._advance_run():
-                delay = _STALLED_POLL_INTERVAL_S if self._is_stalled() else interval
-                time.sleep(delay + _POLL_INTERVAL_PER_NODE_S * len(layout.node_names))
+            with self._run_failover():
+                while not self._advance_run():
+                    delay = _STALLED_POLL_INTERVAL_S if self._is_stalled() else interval
+                    time.sleep(delay + _POLL_INTERVAL_PER_NODE_S * len(layout.node_names))
         except (RunError, KeyboardInterrupt) as error:
             self._kill_nodes()
             reason = str(error) or "the run was aborted before its nodes had closed"
             record_run_failure(self._run_directory, self.deployment.layout, reason)
             raise
         self._kill_nodes()
+
+    @contextlib.contextmanager
+    def _run_failover(self) -> Iterator[None]:
+        """Only a launcher can cast the run directory's vote."""
+        with open_run(self._run_directory, self._run_id) as (directory, manifest):
+            if manifest.layout.hosts and not manifest.closed_nodes:
+                key = read_key(Path(manifest.key_file))
+                self._failover = Failover(DirectorySite(directory), key)
+            try:
+                yield
+            finally:
+                if self._failover:
+                    self._failover.close()
 
     def _kill_nodes(self) -> None:
         self.deployment.notify_hosts(lambda _, host: host.kill_nodes(self.deployment.layout.epoch))
@@ -110,6 +148,10 @@ class Monitor:
             return True
         is_inspected = self._is_stalled()
         statuses = self.deployment.poll_hosts(inspect_processes=is_inspected)
+        if hosts := list_failed_over_hosts(layout, statuses):
+            latest = read_latest_manifest(manifest, hosts)
+            record_failover(directory, manifest, latest)
+            return False
         failures = [s.failure for s in statuses if s.failure and s.epoch == layout.epoch]
         if (
             failure := manifest.failure
@@ -125,13 +167,18 @@ class Monitor:
         nodes = merge_node_statuses(layout, statuses)
         has_clock = any(s.epoch == layout.epoch and s.elapsed_time is not None for s in statuses)
         manifest = self._record_decisions(manifest, min(node.phase for node in nodes), has_clock)
+        is_installed = all(status.epoch == layout.epoch for status in statuses)
+        if is_installed and layout.base_epoch_id and not manifest.is_deployed:
+            manifest = update_manifest(directory, layout.epoch, self._run_id, is_deployed=True)
+        if manifest.layout.epoch != layout.epoch:
+            return False
         self._direct_hosts(directory, manifest, statuses)
         self._reopen_hosts(directory, statuses)
         self._record_progress(directory, statuses, nodes)
         if (
             manifest.is_stopping
             and self._is_stalled()
-            and all(status.epoch == layout.epoch for status in statuses)
+            and is_installed
             and has_partial_service(layout, statuses)
         ):
             self._renew_epoch(directory)
@@ -174,7 +221,7 @@ class Monitor:
                     host.stop_nodes(has_finished=manifest.has_finished)
                 if not status.has_supervisor:
                     host.restart_supervisor()
-            elif status.is_active:  # its disk has returned from an earlier epoch
+            elif status.is_active and not manifest.layout.base_epoch_id:  # its disk is old
                 host.kill_nodes(manifest.layout.epoch - 1)
 
         def agree_on_start() -> bool:
@@ -201,7 +248,7 @@ class Monitor:
         ended = {
             index
             for index, status in current.items()
-            if not status.has_supervisor
+            if not (status.has_supervisor or status.is_standby)
             and (status.is_stopping if layout.hosts else not status.is_active)
         }
         is_closed = all(_are_nodes_closed(status.nodes) for status in current.values())
@@ -259,16 +306,19 @@ class Monitor:
         self, manifest: Manifest, statuses: list[HostStatus], is_inspected: bool
     ) -> None:
         layout = manifest.layout
+        if self._failover and self._failover.problem:
+            statuses[0].failover_problem = self._failover.problem
         status = build_run_status(
             self._run_directory, manifest, statuses, is_inspected=is_inspected
         )
         self._on_status(status)
         if (
             self._stop_requested.is_set()
-            and self._get_stall_time() > STOP_TIMEOUT_S
+            and self._get_stall_time() > _get_stop_timeout(layout, statuses)
             and any(host.epoch != layout.epoch for host in statuses)
         ):
-            raise RunError(f"the nodes cannot close without {'; '.join(status.waiting_for)}")
+            causes = "; ".join(status.waiting_for)
+            raise MissingHostsError(f"the nodes cannot close without {causes}")
 
     def _check_close_timeout(self, nodes: list[NodeStatus]) -> None:
         if not self._stop_requested.is_set():

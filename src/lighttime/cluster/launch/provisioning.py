@@ -3,6 +3,7 @@
 import contextlib
 import os
 import secrets
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -45,8 +46,9 @@ from lighttime.plan.directory_pin import pin_directory
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config import RunConfig
-from lighttime.scenario.run_config_files import save_run_config
+from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.store.file_io import create_directory
+from lighttime.transport.cluster_key import read_key
 
 
 def hold_daemons(
@@ -65,7 +67,7 @@ def create_layout(
 ) -> Layout:
     """Use the first host that the run fits or, if none does or one states a weight, all hosts.
 
-    All hosts of a paced run are its voters. `machines` are those of `hosts_file.hosts`.
+    All hosts vote, and can take over nodes. `machines` are those of `hosts_file.hosts`.
     """
     names = [node.name for node in run_config.plan.nodes]
     run_id = secrets.token_hex(8)
@@ -73,7 +75,8 @@ def create_layout(
     if hosts_file is None:
         return layout
     hosts = hosts_file.list_workers()
-    layout = msgspec.structs.replace(layout, hosts=hosts_file.hosts)
+    timeout = hosts_file.failover_timeout
+    layout = msgspec.structs.replace(layout, hosts=hosts_file.hosts, failover_timeout=timeout)
     weights = _weigh_hosts(hosts, machines[: len(hosts)])
     has_weights = any(host.weight for host in hosts)
     is_mirrored = hosts_file.mirror and len(hosts) > 1 and run_config.speed is not None
@@ -89,8 +92,6 @@ def create_layout(
     mirror_hosts: list[int] = []
     single_host_placements = ([index] * len(names) for index in range(len(hosts)))
     if node_hosts := next(filter(is_acceptable, single_host_placements), None):
-        if not layout.has_voters():
-            return msgspec.structs.replace(layout, hosts=[hosts[node_hosts[0]]])
         if is_mirrored:
             mirror_hosts = [choose_mirror_host(*item, len(hosts)) for item in enumerate(node_hosts)]
     else:
@@ -101,6 +102,21 @@ def create_layout(
         else:
             node_hosts = place_nodes(forecast, groups, weights)
     return msgspec.structs.replace(layout, node_hosts=node_hosts, mirror_hosts=mirror_hosts)
+
+
+def create_resource_model(run_config: RunConfig) -> ResourceModel:
+    plan = replace(run_config.plan, contacts=run_config.actual)  # outages fill the stores
+    is_paced = run_config.speed is not None
+    return ResourceModel(plan, run_config.payload_mode, run_config.settings, is_paced)
+
+
+def place_on_hosts(input_directory: Path, hosts_file: HostsFile) -> list[str]:
+    """Return the name of the host on which a new run would place each node."""
+    run_config = load_run_config(input_directory)
+    with contextlib.ExitStack() as resources:
+        machines = hold_daemons(resources, hosts_file.hosts, read_key(hosts_file.key_file))
+    layout = create_layout(run_config, create_resource_model(run_config), hosts_file, machines)
+    return list(map(layout.get_host_name, layout.node_hosts))
 
 
 def _weigh_hosts(hosts: list[HostEntry], machines: list[Machine]) -> list[float]:
@@ -224,13 +240,13 @@ def deploy_run(
         deployment.map_hosts(partial(install_epoch, directory, manifest))
         confirm_for_daemons(directory, manifest)
         update_manifest(run_directory, layout.epoch, layout.run_id, is_deployed=True)
-        retry_on_full_disk(directory, lambda: _write_endpoints(directory, manifest))
+        retry_on_full_disk(directory, lambda: write_endpoints(directory, manifest))
         deployment.map_hosts(lambda _, host: host.start_nodes())
     except OSError as error:
         raise RunError(f"cannot start the nodes: {error}") from error
 
 
-def _write_endpoints(run_directory: Path, manifest: Manifest) -> None:
+def write_endpoints(run_directory: Path, manifest: Manifest) -> None:
     layout = manifest.layout
     if layout.hosts:
         endpoints = Endpoints(

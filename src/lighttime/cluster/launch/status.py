@@ -9,6 +9,7 @@ import msgspec
 from lighttime.analysis.summary import read_summary
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
+from lighttime.cluster.launch.failover_follower import list_failed_over_hosts, read_latest_manifest
 from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.local.process_lock import is_file_locked
 from lighttime.cluster.manifest import Manifest, get_lock_path, read_manifest
@@ -93,7 +94,7 @@ def _describe_stall_causes(
             stall_causes.append(f"{host}, which does not answer ({status.connection_error})")
         elif status.epoch != layout.epoch:
             stall_causes.append(
-                f"{host}, whose disk lacks this run or is old; `resume` restores it"
+                f"{host}, whose disk lacks this run or is old; `resume` or a failover restores it"
             )
         elif partition := _describe_partition(layout, statuses, index):
             stall_causes.append(f"{host}, which is {partition}")
@@ -106,12 +107,14 @@ def _describe_stall_causes(
             stall_causes.append(f"the coordinator on {host}, which is paused")
         elif status.is_mirror_server_paused:
             stall_causes.append(f"the mirror server on {host}, which is paused")
+    if problem := next(filter(None, (status.failover_problem for status in statuses)), ""):
+        stall_causes.append(f"a failover, which cannot proceed: {problem}")
     for node in merge_node_statuses(layout, statuses):
         status = statuses[layout.node_hosts[node.node]]
         is_dead = not node.pid and node.phase != PHASE_CLOSED and status.epoch == layout.epoch
         # A daemon or launcher replaces a dead supervisor.
         is_supervised = status.has_supervisor or (
-            status.is_active if layout.hosts else has_launcher
+            status.is_active or status.is_standby if layout.hosts else has_launcher
         )
         if node.is_paused:
             stall_causes.append(
@@ -167,7 +170,9 @@ def _classify_state(
         return "auditing" if has_launcher else "interrupted"
     if any(status.connection_error for status in statuses):
         return None  # the nodes of an unreachable host may be running
-    is_alive = any(s.has_supervisor or any(node.pid for node in s.nodes) for s in statuses)
+    is_alive = any(
+        s.has_supervisor or s.is_standby or any(node.pid for node in s.nodes) for s in statuses
+    )
     if not has_launcher and (not is_alive or (phase == PHASE_FINISHED and manifest.layout.hosts)):
         return "interrupted"
     return None
@@ -247,8 +252,22 @@ def collect_run_stacks(run_directory: Path) -> str:
     manifest = read_manifest(run_directory)
     if manifest.in_process or manifest.closed_nodes:
         return ""
+    manifest = read_latest_manifest(manifest)
     with contextlib.closing(Deployment.open(run_directory, manifest)) as deployment:
         return deployment.collect_stacks()
+
+
+def _poll_latest_epoch(
+    run_directory: Path, manifest: Manifest
+) -> tuple[Manifest, list[HostStatus]]:
+    """Follow the failovers that no launcher has recorded."""
+    while True:
+        with contextlib.closing(Deployment.open(run_directory, manifest)) as deployment:
+            statuses = deployment.poll_hosts(inspect_processes=True)
+        latest = read_latest_manifest(manifest, list_failed_over_hosts(manifest.layout, statuses))
+        if latest is manifest:
+            return manifest, statuses
+        manifest = latest
 
 
 def get_run_status(run_directory: Path) -> RunStatus:
@@ -265,12 +284,12 @@ def get_run_status(run_directory: Path) -> RunStatus:
             node.phase, node.pid = (PHASE_RUNNING, node.pid) if has_launcher else (node.phase, 0)
         statuses = [HostStatus(epoch=0, nodes=nodes, has_supervisor=has_launcher)]
     elif not manifest.closed_nodes:
-        with contextlib.closing(Deployment.open(run_directory, manifest)) as deployment:
-            statuses = deployment.poll_hosts(inspect_processes=True)
+        stored_manifest = manifest
+        manifest, statuses = _poll_latest_epoch(run_directory, manifest)
         failure = describe_takeover(manifest.layout, statuses)
         # The hosts learn of an epoch before its launcher writes it to `run.json`.
         if failure and not is_file_locked(get_lock_path(run_directory, "deployment")):
-            if read_manifest(run_directory) != manifest:  # by a launcher of this directory
+            if read_manifest(run_directory) != stored_manifest:  # by a launcher of this directory
                 return get_run_status(run_directory)
             manifest = msgspec.structs.replace(manifest, failure=failure)
     status = build_run_status(

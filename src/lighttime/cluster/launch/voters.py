@@ -47,8 +47,8 @@ class Voters:
     def __init__(self, known: EpochRecord, role: Role, hosts: list[HostEntry], key: bytes) -> None:
         self.known = known
         self._role = role
-        self._hosts = [RemoteHost(entry, key, known.layout.run_id) for entry in hosts]
-        self._voters: dict[str, Voter] = {host.entry.name: host.ask_voter for host in self._hosts}
+        self.hosts = [RemoteHost(entry, key, known.layout.run_id) for entry in hosts]
+        self._voters: dict[str, Voter] = {host.entry.name: host.ask_voter for host in self.hosts}
         self.errors: dict[str, str] = {}  # by target: its last one
 
     @classmethod
@@ -85,6 +85,21 @@ class Voters:
         is_voter = layout.directory.get_voter_name() in voters.known.list_voters()
         if is_voter and (original := find_original_directory(layout)):
             voters._voters[_ORIGINAL_DIRECTORY] = partial(_read_directory, original, layout.run_id)
+        return voters
+
+    @classmethod
+    def open_for_failover(
+        cls, known: EpochRecord, hosts: list[HostEntry], key: bytes, directory: Path | None = None
+    ) -> Self:
+        """Ask only `hosts`, and the run `directory` of a launcher. Neither vouches for a voter."""
+        voters = cls(known, Role.LAUNCHER if directory else Role.DAEMON, hosts, key)
+        if directory:
+            voters._voters[_OWN_DIRECTORY] = partial(ask_directory, directory, known.layout.run_id)
+        voters.errors = {
+            host.name: "it misses its heartbeats"
+            for host in known.layout.hosts
+            if host not in hosts
+        }
         return voters
 
     def run_procedure(self, procedure: Procedure[ResultT]) -> ResultT:
@@ -136,7 +151,7 @@ class Voters:
                 self.errors[host.entry.name] = str(error) or repr(error)
                 return None
 
-        hosts = [host for host in self._hosts if host.entry.name in host_nodes]
+        hosts = [host for host in self.hosts if host.entry.name in host_nodes]
         with ThreadPoolExecutor(max(1, len(hosts))) as executor:
             results = zip(hosts, executor.map(read_host, hosts), strict=True)
         return {host.entry.name: extents for host, extents in results if extents}
@@ -164,13 +179,18 @@ class Voters:
         return descriptions
 
     def describe_missing_majority(self, survey: Survey) -> str:
-        voter_count = len(survey.record.list_voters())
         return (
             f"epoch {survey.record.layout.epoch} has no majority, so another epoch may have served "
-            f"clients: it needs {voter_count // 2 + 1} of {voter_count} voters, and lacks "
+            f"clients: {self.describe_needed_voters(survey)}"
+        )
+
+    def describe_needed_voters(self, survey: Survey) -> str:
+        voter_count = len(survey.record.list_voters())
+        return (
+            f"it needs {voter_count // 2 + 1} of {voter_count} voters, and lacks "
             f"{'; '.join(self.list_missing_voters(survey))}"
         )
 
     def close(self) -> None:
-        for host in self._hosts:
+        for host in self.hosts:
             host.close()

@@ -25,6 +25,7 @@ from lighttime.cluster.local.process_lock import (
     kill_holders,
 )
 from lighttime.cluster.local.stack_dumps import collect_stacks
+from lighttime.cluster.local.store_moves import demote_stores
 from lighttime.cluster.local.subprocesses import (
     SupervisorRequest,
     discard_process,
@@ -141,6 +142,7 @@ class LocalHost:
             migrate_host_files(state, installed)
             if state.served_path.exists():  # if damaged, it stands for `installed`
                 write_record(state.served_path, state.read_served_epoch())
+            demote_stores(state, assignment)
         progress = state.restore_progress(map(NodeStatus, assignment.get_nodes()))
         state.snapshot_path.unlink(missing_ok=True)  # a full disk must leave no closed phase
         state.write_snapshot(progress)

@@ -9,6 +9,8 @@ import logging
 import socket
 import threading
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -33,10 +35,14 @@ _LAUNCHER_UNACKNOWLEDGED_TIMEOUT_S: Final = 60.0
 _logger: Final = logging.getLogger(__name__)
 
 
-def _copy_messages(source: BlockingConnection, target: BlockingConnection) -> None:
+def _copy_messages(
+    source: BlockingConnection, target: BlockingConnection, has_lease: Callable[[], bool]
+) -> None:
     with contextlib.suppress(OSError):
-        while True:
-            target.send(source.receive())
+        message = source.receive()
+        while has_lease():
+            target.send(message)
+            message = source.receive()
     source.shutdown()
     target.shutdown()
 
@@ -125,13 +131,15 @@ class HostDaemon:
         if not service.startswith(CLIENT_SERVICE_PREFIX):
             forward_socket(stream, runtime_directory, service)
             return
-        if not host.is_confirmed():
+        has_lease = partial(self._registry.has_lease, run_id)
+        if not (host.is_confirmed() and has_lease()):
             raise ConnectionRefusedError("no majority has confirmed the epoch of this host")
         node = int(service.removeprefix(CLIENT_SERVICE_PREFIX))
         with open_connection(get_client_socket_path(runtime_directory, node)) as node_connection:
             client = BlockingConnection(stream, self._key)
             client.set_unacknowledged_timeout(_CLIENT_UNACKNOWLEDGED_TIMEOUT_S)
-            thread = threading.Thread(target=_copy_messages, args=(node_connection, client))
+            copy_messages = partial(_copy_messages, has_lease=has_lease)
+            thread = threading.Thread(target=copy_messages, args=(node_connection, client))
             thread.start()
-            _copy_messages(client, node_connection)
+            copy_messages(client, node_connection)
             thread.join()

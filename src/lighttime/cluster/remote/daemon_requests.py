@@ -24,8 +24,10 @@ from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.remote import messages
+from lighttime.cluster.remote.remote_host import probe_daemons
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.cluster.remote.trial_server import TrialServer
+from lighttime.cluster.remote.voting_host import VotingHost
 from lighttime.cluster.remote.worker import EXIT_REFUSED, EXPORT_LOCK_NAME, check_stores_exist
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config_files import load_run_config
@@ -60,11 +62,13 @@ class _Session:
             value = future.result()
         except (OSError, InputError, RunError) as error:
             error_text = str(error) or repr(error)
-        is_disk_full = isinstance(future.exception(), DiskFullTimeoutError)
+        self.send_reply(value, error_text, isinstance(future.exception(), DiskFullTimeoutError))
+        return not error_text
+
+    def send_reply(self, value: object, error_text: str = "", is_disk_full: bool = False) -> None:
         encoded_value = msgspec.Raw(msgspec.msgpack.encode(value))
         reply = messages.Reply(encoded_value, error_text, is_disk_full, messages.get_release())
         self.connection.send(msgspec.msgpack.encode(reply))
-        return not error_text
 
     def run_export(self, directory: Path, request: messages.ExportRequest) -> None:
         """Run `cluster.remote.worker` to its end, or until the launcher disconnects."""
@@ -114,6 +118,8 @@ class RequestServer:
         match request:
             case _ if request.release != messages.get_release():
                 session.send_result(partial(_refuse_release, request.release))
+            case messages.ExchangeHeartbeat(run_id, name, heartbeat):
+                session.send_reply(self._registry.exchange_heartbeat(run_id, name, heartbeat))
             case messages.RunTrial(arguments):
                 self._serve_trial(session, arguments)
             case messages.UploadInput(run_id):
@@ -146,6 +152,8 @@ class RequestServer:
             case messages.AskVoter(run_id, voter_request):
                 host = self._registry.find_run(run_id)
                 return None if host is None else host.ask_voter(voter_request)
+            case messages.ProbeHosts(_, hosts):
+                return probe_daemons(hosts, self._registry.key) if hosts else {}
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
@@ -162,6 +170,8 @@ class RequestServer:
                 return self._get_run(run_id).collect_stacks()
             case messages.InstallAssignment(run_id, assignment):
                 self._get_run(run_id).install_assignment(assignment)
+                if assignment.layout.base_epoch_id:  # its proposer may not live to start it
+                    self._registry.watch_run(run_id)
             case messages.RecordService(run_id, epoch):
                 self._get_run(run_id).record_service(epoch)
             case messages.SetElapsedTime(run_id, epoch, elapsed_time):
@@ -172,14 +182,16 @@ class RequestServer:
             case messages.StopNodes(run_id, has_finished):
                 self._get_run(run_id).stop_nodes(has_finished=has_finished)
             case messages.KillNodes(run_id, epoch):
-                self._get_run(run_id).kill_nodes(epoch)
+                self._get_run(run_id).end_epoch(epoch)
+            case messages.SuspendNodes(run_id, epoch):
+                self._get_run(run_id).suspend_nodes(epoch)
             case messages.ClaimMailboxes(run_id, collector_id):
                 return self._claim_mailboxes(self._get_run(run_id), collector_id)
             case messages.RemoveRun(run_id):
                 self._remove_run(self._get_run(run_id))
         return None
 
-    def _get_run(self, run_id: str) -> LocalHost:
+    def _get_run(self, run_id: str) -> VotingHost:
         host = self._registry.find_run(run_id)
         if host is None:
             raise RunError(f"{self._registry.directory} has no record of run {run_id}")
@@ -212,10 +224,10 @@ class RequestServer:
                 retry_on_full_disk(path.parent, partial(write_record, path, collector_id))
             return read_record(path, str) == collector_id
 
-    def _remove_run(self, host: LocalHost) -> None:
+    def _remove_run(self, host: VotingHost) -> None:
         """The assignment stays, to tell a host that returns late that its epoch is over."""
         with hold_file_lock(host.state.control_directory / EXPORT_LOCK_NAME):
-            host.kill_nodes(host.get_status().epoch)
+            host.end_epoch(host.get_status().epoch)
             host.state.removed_path.touch()
             for path in host.state.directory.iterdir():
                 if path != host.state.control_directory:

@@ -15,7 +15,8 @@ import zstandard
 from xxhash import xxh3_64
 
 from lighttime.cluster.consensus.voter import VoterRequest
-from lighttime.cluster.placement.layout import Assignment, Layout, Origin, RunId
+from lighttime.cluster.placement.failover import Heartbeat
+from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout, Origin, RunId
 from lighttime.plan.file_system import replace_file, shorten_name, sync_path
 from lighttime.store.file_io import create_directory
 from lighttime.store.payload_ranges import read_payload_ranges
@@ -89,6 +90,19 @@ class AskVoter(RunRequest, frozen=True):
     request: VoterRequest
 
 
+class ExchangeHeartbeat(RunRequest, frozen=True):
+    """The reply is the daemon's `failover.Heartbeat`."""
+
+    name: str  # of the sender, as a voter
+    heartbeat: Heartbeat
+
+
+class ProbeHosts(RunRequest, frozen=True):
+    """The reply is the result of `remote_host.probe_daemons`."""
+
+    hosts: list[HostEntry]
+
+
 class ListReplicas(RunRequest, frozen=True):
     """The reply is a list of `inventory.ReplicaVersion`."""
 
@@ -145,6 +159,12 @@ class KillNodes(RunRequest, frozen=True):
     epoch: int
 
 
+class SuspendNodes(RunRequest, frozen=True):
+    """Like `KillNodes`, but the daemon still takes part in failovers."""
+
+    epoch: int
+
+
 class CollectResults(RunRequest, frozen=True):
     """Ledger, log and capture files follow the reply."""
 
@@ -174,6 +194,8 @@ AnyRequest = (
     | ListRuns
     | GetStatus
     | AskVoter
+    | ExchangeHeartbeat
+    | ProbeHosts
     | GetCommitExtents
     | GetInventory
     | ListReplicas
@@ -187,6 +209,7 @@ AnyRequest = (
     | StartNodes
     | StopNodes
     | KillNodes
+    | SuspendNodes
     | CollectResults
     | CollectHeldBundles
     | ClaimMailboxes

@@ -18,6 +18,7 @@ from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
+from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote import messages
 from lighttime.plan.file_system import MAX_NAME_SIZE, shorten_name
@@ -151,6 +152,14 @@ class RemoteHost(DaemonClient):
         vote: Vote | None = msgspec.msgpack.decode(reply, type=Vote | None)
         return vote
 
+    def exchange_heartbeat(self, name: str, heartbeat: Heartbeat, timeout: float) -> Heartbeat:
+        request = messages.ExchangeHeartbeat(self._run_id, name, heartbeat)
+        return msgspec.msgpack.decode(self.send_request(request, timeout=timeout), type=Heartbeat)
+
+    def probe_hosts(self, entries: list[HostEntry]) -> dict[int, str]:
+        reply = self.send_request(messages.ProbeHosts(self._run_id, entries))
+        return msgspec.msgpack.decode(reply, type=dict[int, str])
+
     def get_inventory(self) -> HostInventory:
         reply = self.send_request(messages.GetInventory(self._run_id))
         return msgspec.msgpack.decode(reply, type=HostInventory)
@@ -194,6 +203,9 @@ class RemoteHost(DaemonClient):
 
     def kill_nodes(self, epoch: int) -> None:
         self.send_request(messages.KillNodes(self._run_id, epoch), timeout=STATUS_TIMEOUT_S)
+
+    def suspend_nodes(self, epoch: int) -> None:
+        self.send_request(messages.SuspendNodes(self._run_id, epoch))
 
     def collect_results(self, run_directory: Path) -> None:
         self.send_request(messages.CollectResults(self._run_id))

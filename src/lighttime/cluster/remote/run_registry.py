@@ -1,4 +1,4 @@
-"""The runs in a host daemon's directory, each kept going by one thread."""
+"""The runs in a host daemon's directory, each kept going by one thread and a `Failover`."""
 
 import contextlib
 import logging
@@ -6,6 +6,8 @@ import re
 import secrets
 import threading
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -17,9 +19,11 @@ from lighttime.cluster.launch.deployment import (
     describe_takeover,
     have_replica_hosts_ended,
 )
+from lighttime.cluster.launch.failover import Failover, SiteState
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.manifest import RunError
+from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
 from lighttime.cluster.remote.disk_check import check_disk
 from lighttime.cluster.remote.messages import StoredRun
@@ -36,16 +40,43 @@ _PEER_CHECK_INTERVAL_S: Final = 5.0
 _logger: Final = logging.getLogger(__name__)
 
 
+class _DaemonSite:
+    """Implements `failover.FailoverSite`."""
+
+    def __init__(self, find_host: Callable[[], VotingHost | None], directory: Path) -> None:
+        self.run_directory: Path | None = None
+        self.input_directory = directory / "input"
+        self._find_host = find_host
+
+    def read_state(self) -> SiteState | None:
+        host = self._find_host()
+        assignment = host.state.read_assignment() if host else None
+        if not (host and assignment and (known := host.get_known_layout(assignment.layout.epoch))):
+            return None
+        layout = assignment.layout
+        is_current = known.epoch_id == layout.epoch_id or known.is_failover_of(layout)
+        if is_unagreed(layout) or not (layout.epoch_id and is_current):
+            return None
+        is_active = host.state.active_path.exists()
+        name = layout.get_host_name(assignment.host)
+        epoch_id = layout.epoch_id if is_active else ""
+        return SiteState(known, name, assignment.origin, epoch_id, is_standby=not is_active)
+
+    def learn_record(self, record: EpochRecord) -> None:
+        if host := self._find_host():
+            host.ask_voter(Learn(record))
+
+
 class RunRegistry:
     def __init__(self, directory: Path, key: bytes) -> None:
         self.directory = directory
         self._runs_directory = directory / "runs"
         create_directory(self._runs_directory, 0o700)
-        self._key = key
+        self.key = key
         self._daemon_id = secrets.token_hex(8)
         self._lock = threading.Lock()
         self._closed = threading.Event()
-        self._watched_run_ids: set[str] = set()
+        self._failovers: dict[str, Failover] = {}  # of the watched runs
         self._hosts: dict[str, VotingHost] = {}
 
     def find_run(self, run_id: str) -> VotingHost | None:
@@ -57,7 +88,7 @@ class RunRegistry:
                 return host
             runtime_directory = HostState(path, run_id).runtime_directory
             if host is None or host.state.runtime_directory != runtime_directory:
-                host = self._hosts[run_id] = VotingHost(path, run_id, self._key)
+                host = self._hosts[run_id] = VotingHost(path, run_id, self.key)
         if previous is not None and previous is not host:
             previous.kill_processes()
         return host
@@ -79,14 +110,28 @@ class RunRegistry:
             return HostStatus()
         peer_errors = {}
         if inspect_processes and (assignment := host.state.read_assignment()):
-            peer_errors = probe_daemons(assignment.layout.hosts, self._key)
+            peer_errors = probe_daemons(assignment.layout.hosts, self.key)
             peer_errors.pop(assignment.host, None)  # behind NAT, a host may not reach itself
         # Sampled after the probes, whose timeout would make `elapsed_time` stale.
         status = host.get_status(inspect_processes=inspect_processes)
         status.peer_errors = peer_errors
         status.daemon_id = self._daemon_id
-        status.known_epoch = host.get_known_epoch()
+        if known := host.get_known_layout(status.epoch):
+            status.known_epoch, status.base_epoch_id = known.epoch, known.base_epoch_id
+        if failover := self._failovers.get(run_id):
+            status.failover_problem = failover.problem
         return status
+
+    def exchange_heartbeat(self, run_id: str, name: str, heartbeat: Heartbeat) -> Heartbeat:
+        """Answer from memory, and without a lock."""
+        if not (failover := self._failovers.get(run_id)):
+            return Heartbeat()
+        failover.receive_heartbeat(name, heartbeat)
+        return failover.get_heartbeat()
+
+    def has_lease(self, run_id: str) -> bool:
+        failover = self._failovers.get(run_id)
+        return failover is not None and failover.has_lease()
 
     def list_runs(self) -> list[StoredRun]:
         runs = []
@@ -104,11 +149,11 @@ class RunRegistry:
         return runs
 
     def has_active_runs(self) -> bool:
-        return bool(self._watched_run_ids)
+        return bool(self._failovers)
 
     def rejoin_runs(self) -> None:
         for host in self._find_runs():
-            if host.state.active_path.exists():
+            if host.is_watched():
                 with contextlib.suppress(InputError, OSError):  # the supervisor reports both
                     host.kill_other_release()
                     migrate_stop_file(host.state)
@@ -116,23 +161,26 @@ class RunRegistry:
 
     def watch_run(self, run_id: str) -> None:
         with self._lock:
-            if run_id not in self._watched_run_ids:
+            if run_id not in self._failovers:
                 _logger.info("run %s: active", run_id)
-                self._watched_run_ids.add(run_id)
+                site = _DaemonSite(partial(self.find_run, run_id), self._runs_directory / run_id)
+                self._failovers[run_id] = Failover(site, self.key)
                 threading.Thread(target=self._maintain_run, args=(run_id,), daemon=True).start()
 
     def close(self) -> None:
         self._closed.set()
-        for run_id in list(self._watched_run_ids):
+        for run_id, failover in list(self._failovers.items()):
+            failover.close()
             self._hosts[run_id].kill_processes()
 
     def _maintain_run(self, run_id: str) -> None:
         peer_check_time = 0.0
+        failover = self._failovers[run_id]
         while self._is_active(run_id):
             try:
                 host = self.find_run(run_id)
                 assert host is not None
-                if not (host.is_confirmed() or self._confirm_assignment(host)):
+                if not self._is_serving(host, failover):
                     self._closed.wait(_CONFIRMATION_INTERVAL_S)
                     continue
                 with host.lock:
@@ -148,26 +196,63 @@ class RunRegistry:
                 if not self._closed.is_set():
                     raise
             self._closed.wait(_SUPERVISOR_CHECK_INTERVAL_S)
+        failover.close()
         _logger.info("run %s: no longer active", run_id)
+
+    def _is_serving(self, host: VotingHost, failover: Failover) -> bool:
+        """Return whether the nodes may run. Kill them if no majority renews their lease."""
+        if not host.state.active_path.exists():
+            self._check_standby(host)
+            return False
+        if not failover.has_lease():
+            host.revoke_confirmation()
+        if host.is_confirmed():
+            return True
+        start_time = time.monotonic()
+        if self._confirm_assignment(host):
+            failover.renew_lease(start_time)
+            return True
+        if not failover.has_lease() and host.state.table_path.exists():
+            _logger.warning("run %s: killing the nodes, which have no lease", host.state.run_id)
+            host.kill_processes()
+        return False
+
+    def _check_standby(self, host: VotingHost) -> None:
+        """Stop watching a run whose latest epoch does not have this host."""
+        assignment, known = host.state.read_assignment(), host.get_known_layout()
+        if not (assignment and known) or known.epoch <= assignment.layout.epoch:
+            return
+        layout = assignment.layout
+        names = [entry.name for entry in known.hosts]
+        if not known.is_failover_of(layout):
+            host.end_epoch(layout.epoch)
+        elif layout.get_host_name(assignment.host) not in names:
+            # Meanwhile the others' heartbeats connect, which keeps an idle daemon from exiting.
+            self._closed.wait(_PEER_CHECK_INTERVAL_S)
+            host.end_epoch(layout.epoch)
 
     def _is_active(self, run_id: str) -> bool:
         with self._lock:
-            if self._closed.is_set() or not self._hosts[run_id].state.active_path.exists():
+            if self._closed.is_set() or not self._hosts[run_id].is_watched():
                 if not self._closed.is_set():
-                    self._watched_run_ids.remove(run_id)
+                    del self._failovers[run_id]
                 return False
         return True
 
     def _open_voters(self, host: VotingHost, assignment: Assignment) -> contextlib.closing[Voters]:
-        return contextlib.closing(Voters.open_for_daemon(assignment, self._key, host.ask_voter))
+        return contextlib.closing(Voters.open_for_daemon(assignment, self.key, host.ask_voter))
 
     def _leave_epoch(self, host: VotingHost, assignment: Assignment) -> None:
         """Deactivate the run, and keep the later record as evidence against a stale `resume`."""
         layout = assignment.layout
-        host.kill_nodes(layout.epoch)
-        if layout.has_voters():
+        host.suspend_nodes(layout.epoch)
+        known = host.get_known_layout()
+        if not (known and known.is_failover_of(layout)):
             with self._open_voters(host, assignment) as voters:
-                host.ask_voter(Learn(voters.survey_voters().record))
+                record = voters.survey_voters().record
+            host.ask_voter(Learn(record))
+            if not record.layout.is_failover_of(layout):
+                host.end_epoch(layout.epoch)
         _logger.info("run %s: epoch %d is superseded", layout.run_id, layout.epoch)
 
     def _confirm_assignment(self, host: VotingHost) -> bool:
@@ -175,8 +260,11 @@ class RunRegistry:
         assignment = host.state.read_assignment()
         if assignment is None:
             return False
-        layout = assignment.layout
-        with contextlib.closing(Deployment.connect(layout, self._key)) as deployment:
+        layout, known = assignment.layout, host.get_known_layout()
+        if known and known.is_failover_of(layout):  # the lost host would delay the next epoch
+            self._leave_epoch(host, assignment)
+            return False
+        with contextlib.closing(Deployment.connect(layout, self.key)) as deployment:
             statuses = deployment.poll_hosts()
         own_status = statuses[assignment.host]
         if describe_takeover(layout, statuses):
@@ -186,10 +274,10 @@ class RunRegistry:
                 "run %s: another daemon is host %s; this copy waits for `resume --hosts`",
                 *(layout.run_id, own_status.host_name),
             )
-            host.kill_nodes(layout.epoch)
+            host.end_epoch(layout.epoch)
         elif is_unagreed(layout):
             _logger.warning("run %s: it has no epoch record; waiting for `resume`", layout.run_id)
-            host.kill_nodes(layout.epoch)
+            host.end_epoch(layout.epoch)
         elif layout.has_voters():
             self._confirm_with_majority(host, assignment)
         else:
@@ -242,14 +330,14 @@ class RunRegistry:
             with self._open_voters(host, assignment) as voters:
                 return voters.agree_on_start()
 
-        with contextlib.closing(Deployment.connect(layout, self._key)) as deployment:
+        with contextlib.closing(Deployment.connect(layout, self.key)) as deployment:
             statuses = deployment.poll_hosts()
             if describe_takeover(layout, statuses):
                 self._leave_epoch(host, assignment)
                 return True
-            is_idle = layout.has_voters() and assignment.host not in layout.list_replica_hosts()
+            is_idle = assignment.host not in layout.list_replica_hosts()
             if is_idle and have_replica_hosts_ended(layout, statuses):  # it has missed the end
-                host.kill_nodes(layout.epoch)
+                host.end_epoch(layout.epoch)
                 return True
             deployment.synchronize_pace(statuses, agree_on_start)
         return layout.speed is None or statuses[assignment.host].elapsed_time is not None

@@ -2,15 +2,18 @@
 
 import secrets
 import threading
+from functools import partial
 from pathlib import Path
 
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Read, Vote, VoterRequest, VoterState, merge_states
 from lighttime.cluster.consensus.voter_file import apply_durably, read_voter_state
 from lighttime.cluster.durable_files import write_record
+from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
+from lighttime.cluster.placement.layout import Assignment, Layout
 
 
 class VotingHost(LocalHost):
@@ -19,6 +22,8 @@ class VotingHost(LocalHost):
     def __init__(self, directory: Path, run_id: str, key: bytes) -> None:
         super().__init__(directory, run_id, key)
         self.missing_voters: list[str] = []  # of the last attempt to confirm the epoch
+        # Exists while a failover has ended the nodes, so that the daemon can complete it.
+        self.standby_path = self.state.control_directory / "standby"
         self._voter_lock = threading.Lock()
         self._incarnation = secrets.token_hex(8)
         self._is_trusted = False
@@ -34,21 +39,61 @@ class VotingHost(LocalHost):
             state = read_voter_state(directory, VoterState(EpochRecord(layout)))
             state = merge_states([state, self._voter_state or state])
             name = layout.get_host_name(assignment.host)
-            vote = Vote(name, state, self._is_trusted, self._incarnation)
+            is_trusted = self._is_trusted or not layout.has_voters()  # no old disk can harm it
+            vote = Vote(name, state, is_trusted, self._incarnation)
             vote = apply_durably(directory, vote, request)
             self._voter_state, self._is_trusted = vote.state, vote.is_trusted
             return vote
 
-    def get_known_epoch(self) -> int:
-        """Return the latest epoch that this voter knows to be chosen, or -1."""
-        if self._voter_state is None:
+    def get_known_layout(self, installed_epoch: int = -1) -> Layout | None:
+        """Return the latest epoch that this voter knows to be chosen, such as an installed one."""
+        if self._voter_state is None or self._voter_state.record.layout.epoch < installed_epoch:
             self.ask_voter(Read())
-        return self._voter_state.record.layout.epoch if self._voter_state else -1
+        return self._voter_state.record.layout if self._voter_state else None
 
     def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
         status = super().get_status(inspect_processes=inspect_processes)
         status.missing_voters = self.missing_voters if status.is_active else []
+        status.is_standby = not status.is_active and self.standby_path.exists()
         return status
+
+    def is_watched(self) -> bool:
+        # In this order, since `start_nodes` replaces the second marker with the first.
+        paths = self.state.active_path, self.standby_path, self.state.active_path
+        return any(path.exists() for path in paths)
+
+    def _enter_standby(self) -> None:
+        retry_on_full_disk(self.state.directory, partial(write_record, self.standby_path, True))
+
+    def install_assignment(self, assignment: Assignment) -> None:
+        with self.lock:
+            installed = self.state.read_assignment()
+            if installed is None or installed.layout.epoch < assignment.layout.epoch:
+                if assignment.layout.base_epoch_id:
+                    self.state.control_directory.mkdir(exist_ok=True)
+                    self._enter_standby()
+                else:
+                    self.standby_path.unlink(missing_ok=True)
+            super().install_assignment(assignment)
+
+    def suspend_nodes(self, epoch: int) -> None:
+        """Act as `kill_nodes`, but keep taking part in failovers."""
+        with self.lock:
+            installed = self.state.read_assignment()
+            if installed and installed.layout.epoch <= epoch and self.state.active_path.exists():
+                self._enter_standby()
+            self.kill_nodes(epoch)
+
+    def end_epoch(self, epoch: int) -> None:
+        """Act as `kill_nodes`, and leave the next epoch to a launcher or to the other hosts."""
+        with self.lock:
+            installed = self.state.read_assignment()
+            if installed is None or installed.layout.epoch <= epoch:
+                self.standby_path.unlink(missing_ok=True)
+            self.kill_nodes(epoch)
+
+    def revoke_confirmation(self) -> None:
+        self._confirmed_record = None
 
     def record_confirmation(self, record: EpochRecord) -> None:
         """Let the nodes of the epoch of `record` start, which is the current one."""
@@ -62,7 +107,8 @@ class VotingHost(LocalHost):
     def is_confirmed(self) -> bool:
         """Return whether the assignment's epoch was confirmed, and no later one is known."""
         record, assignment = self._confirmed_record, self.state.read_assignment()
-        if record is None or assignment is None or self.get_known_epoch() > record.layout.epoch:
+        known = self.get_known_layout()
+        if record is None or assignment is None or (known and known.epoch > record.layout.epoch):
             return False
         return record.has_epoch_of(assignment.layout)
 
@@ -72,6 +118,8 @@ class VotingHost(LocalHost):
             if assignment and not assignment.layout.has_voters():
                 self.record_confirmation(EpochRecord(assignment.layout))
             super().start_nodes(reopen=reopen)
+            if self.state.active_path.exists():
+                self.standby_path.unlink(missing_ok=True)
 
     def restart_supervisor(self) -> None:
         with self.lock:

@@ -48,7 +48,8 @@ class _HostWatcher:
         if time.monotonic() < self._probe_time + PROBE_INTERVAL_S:
             return
         manifest = read_manifest(self._run_directory)
-        if not probe_daemons(manifest.layout.hosts, read_key(Path(manifest.key_file))):
+        hosts = [manifest.layout.hosts[host] for host in set(manifest.layout.node_hosts)]
+        if not probe_daemons(hosts, read_key(Path(manifest.key_file))):
             self._answer_time = time.monotonic()
         elif time.monotonic() > self._answer_time + HOST_TIMEOUT_S:
             raise _LostHostError(f"a host has not answered for {HOST_TIMEOUT_S:g} s")

@@ -1,0 +1,154 @@
+"""Hosts are lost, paused and replaced on loopback daemons, with no operator."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from lighttime.client.endpoints import connect_to_node
+from lighttime.cluster.launch.status import get_run_status
+from lighttime.cluster.manifest import read_manifest
+from tests.support.cluster import (
+    find_local_hosts,
+    read_summary,
+    start_cluster,
+    wait_for_status,
+    wait_until,
+)
+from tests.support.paced_cluster import Cluster
+
+FAILOVER_TIMEOUT = "3 s"
+
+
+@pytest.fixture
+def cluster(testbed):
+    testbed.failover_timeout = FAILOVER_TIMEOUT
+    return Cluster(testbed)
+
+
+def destroy_host(testbed, daemon):
+    daemon.cut_power()
+    testbed.scan_logs()
+    shutil.rmtree(daemon.directory)
+
+
+def read_layout(daemon):
+    hosts = find_local_hosts(daemon.directory)
+    return hosts[0].state.read_assignment().layout if hosts else None
+
+
+def wait_for_hosts(run_directory, daemon, names):
+    """Wait until `daemon` runs an epoch on the hosts `names`, and return its layout."""
+
+    def match_layout():
+        layout = read_layout(daemon)
+        return layout and {host.name for host in layout.hosts} == set(names) and layout
+
+    layout = wait_until(match_layout, f"the run is on the hosts {names}")
+    wait_until(
+        lambda: find_local_hosts(daemon.directory)[0].get_status().elapsed_time is not None,
+        "the clock runs",
+    )
+    wait_for_status(run_directory, "running")
+    return layout
+
+
+def test_five_hosts_survive_the_loss_of_each_node_host_without_a_launcher(cluster):
+    cluster.start_run("abcde")
+    cluster.launcher.kill()
+    names = set("abcde")
+    for _ in range(2):
+        name = get_run_status(cluster.run_directory).nodes[0].host
+        destroy_host(cluster.testbed, cluster.daemons[name])
+        names.remove(name)
+        wait_for_hosts(cluster.run_directory, cluster.daemons[min(names)], names)
+        assert read_manifest(cluster.run_directory).layout.epoch == 0
+    cluster.check_bundles()
+
+
+def test_a_launcher_casts_the_deciding_vote_of_two_hosts_and_reports_the_run(cluster):
+    cluster.start_run("ab")
+    destroy_host(cluster.testbed, cluster.daemons["a"])
+    cluster.submit_bundle("during")
+    assert [host.name for host in read_layout(cluster.daemons["b"]).hosts] == ["b"]
+    cluster.start_daemons("a")
+    layout = wait_for_hosts(cluster.run_directory, cluster.daemons["b"], "ab")
+    assert set(map(layout.get_host_name, layout.list_replica_hosts())) == {"a", "b"}
+    cluster.submit_bundle("after")
+    cluster.check_bundles()
+    assert "Audit passed" in cluster.launcher.wait_for_exit()
+
+
+def test_a_paused_host_is_fenced_and_gets_its_nodes_back(cluster, monkeypatch):
+    monkeypatch.setattr(
+        cluster,
+        "write_hosts_file",
+        lambda names: cluster.testbed.write_hosts_file([cluster.daemons[name] for name in names]),
+    )
+    cluster.start_run("abc")
+    hosts = [node.host for node in get_run_status(cluster.run_directory).nodes]
+    assert len(set(hosts)) == 2
+    daemon, names = cluster.daemons[hosts[0]], set("abc") - {hosts[0]}
+    daemon.command.process.send_signal(signal.SIGSTOP)  # its nodes keep running
+    wait_for_hosts(cluster.run_directory, cluster.daemons[min(names)], names)
+    cluster.submit_bundle("during")
+    os.kill(daemon.command.process.pid, signal.SIGCONT)
+    wait_until(lambda: read_layout(daemon).epoch > 0, "the host has rejoined")
+    wait_for_hosts(cluster.run_directory, daemon, "abc")
+    assert [node.host for node in get_run_status(cluster.run_directory).nodes] == hosts
+    cluster.submit_bundle("after")
+    cluster.testbed.expected_exception = "FencedError"
+    cluster.check_bundles()
+
+
+def test_a_minority_stops_serving_and_a_stop_reports_what_is_unknown(cluster):
+    cluster.start_run("abc")
+    for name in "bc":
+        cluster.daemons[name].command.process.send_signal(signal.SIGSTOP)
+    (host,) = find_local_hosts(cluster.daemons["a"].directory)
+    wait_until(lambda: not host.get_status().has_supervisor, "host a has no lease")
+    with pytest.raises(OSError):
+        connect_to_node(cluster.run_directory, 0)
+    text = "a failover, which cannot proceed: it needs 2 of 3 voters, and lacks host b"
+    wait_for_status(cluster.run_directory, "stalled", lambda s: text in "".join(s.waiting_for))
+    cluster.launcher.kill()
+    output = cluster.testbed.run_command("stop", "run", expected_status=1)
+    assert "The summary and the report are partial" in output
+    assert not read_summary(cluster.run_directory)["has_passed"]
+    cluster.testbed.run_command("report", "run", "--budget", 0)
+    for name in "bc":
+        cluster.daemons[name].command.process.send_signal(signal.SIGCONT)
+    assert "Audit passed" in cluster.testbed.run_command("resume", "run")
+    cluster.check_bundles()
+
+
+def test_an_added_host_gets_nodes(testbed, long_scenario_directory):
+    daemons, launcher = start_cluster(testbed, long_scenario_directory, 2, 100)
+    wait_for_status(testbed.directory / "run", "running")
+    launcher.kill()
+    daemons["c"] = testbed.start_daemon("c")
+    testbed.start_command("resume", "run", "--hosts", testbed.write_hosts_file(daemons.values()))
+    wait_for_hosts(testbed.directory / "run", daemons["c"], "abc")
+    assert {node.host for node in get_run_status(testbed.directory / "run").nodes} == set("abc")
+    assert "Audit passed" in testbed.run_command("stop", "run")
+
+
+@pytest.mark.parametrize("is_spread", [True, False])
+def test_an_unpaced_run_keeps_its_digest(testbed, scenario_directory, expected_digest, is_spread):
+    testbed.failover_timeout = FAILOVER_TIMEOUT
+    daemons = [testbed.start_daemon(name) for name in "abc"]
+    path = testbed.write_hosts_file(daemons)
+    if not is_spread:
+        path.write_text(path.read_text().replace("weight = 1\n", ""))
+    launcher = testbed.start_command("run", scenario_directory, "--out", "run", "--hosts", path)
+
+    def has_advanced():
+        hosts = find_local_hosts(daemons[0].directory)
+        return hosts and any(node.plan_time for node in hosts[0].get_status().nodes)
+
+    wait_until(has_advanced, "a node of host a has advanced")
+    destroy_host(testbed, daemons[0])
+    launcher.wait_for_exit()
+    assert read_manifest(testbed.directory / "run").layout.base_epoch_id
+    assert read_summary(testbed.directory / "run")["digest"] == expected_digest
