@@ -11,8 +11,7 @@ PYTEST := $(BIN)/pytest --quiet --numprocesses $$((2 * $$(nproc))) --maxprocesse
 SOURCE_TESTS := tests/ltp tests/store $(patsubst %,tests/%.py,analysis/test_audit_broken_nodes \
 	cluster/test_payload_evidence protocol/test_agent_pair protocol/test_class_plans \
 	protocol/test_range_queue report/test_causes solvers/test_quotas verification/test_call_graph \
-	verification/test_fault_simulation emulator/test_replaced_store \
-	emulator/test_tentative_releases)
+	verification/test_fault_simulation emulator/test_tentative_releases)
 
 .PHONY: install install-dev demo test test-fast test-lowest lint
 

@@ -434,8 +434,8 @@ class FaultyRun:
 
 
 def read_result(run_directory):
-    """Return the summary without its wall time."""
-    return read_summary(run_directory) | {"wall_time_s": None}
+    """Return the summary without its wall time and its counts of process restarts."""
+    return read_summary(run_directory) | {"wall_time_s": None, "process_restarts": None}
 
 
 def compute_expected_result(scenario_directory, run_directory):

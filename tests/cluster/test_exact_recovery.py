@@ -301,7 +301,7 @@ def test_finished_fast_forward_is_rolled_back_without_an_operator(testbed, ring,
         wait_for_phase(host, PHASE_RUNNING)
     shutil.rmtree(state.checkpoint_directory)
     kill_holders([state.get_node_lock(0)])
-    wait_until(lambda: state.read_statuses([0])[0].restart_count, "node 0 has restarted")
+    wait_until(lambda: state.read_statuses([0])[0].count_restarts(), "node 0 has restarted")
     run.inject_fault_after_close("kill_launcher", has_finished=False)
     check_stopped_result(run, expected)
 

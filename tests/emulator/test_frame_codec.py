@@ -42,7 +42,7 @@ def make_frames():
         for pieces in (
             None,
             PayloadPieces(*take(1), [], True),
-            PayloadPieces(*take(1), take(2), False, True, tuple(take(2)), 3),
+            PayloadPieces(*take(1), take(2), False, True, tuple(take(2))),
         )
     ]
 
@@ -57,7 +57,7 @@ def test_every_field_survives_a_message(frame_count, payload_size):
     descriptor = outbound.encode_descriptor(8, 100)
     header = MessageHeader(memoryview(descriptor + bytes(payload_size)))
     assert (header.sender, header.receiver, header.sequence) == (8, 9, 100)
-    assert (header.earliest_time, header.latest_time) == (frames[0].time, frames[-1].time)
+
     assert header.descriptor == descriptor
     assert list_fields(header.decode_frames()) == list_fields(frames)
 

@@ -98,30 +98,30 @@ def test_round_counts_a_frame_in_flight_between_two_other_hosts(tmp_path):
         return np.int64(value).tobytes()
 
     def complete_round(*post):
-        number = rounds.start_round(Round(0, len(post)), 0).number
-        rounds.receive_round(1, Round(number, 0, 0, encode_value(500 * SECOND)))
+        number = rounds.start_round(len(post)).number
+        rounds.receive_round(1, Round(number, 0, encode_value(500 * SECOND)))
         rounds.apply_round()
         assert not rounds.can_start_round()
-        rounds.receive_round(2, Round(number, 0, 0, *map(encode_value, (400 * SECOND, *post))))
+        rounds.receive_round(2, Round(number, 0, *map(encode_value, (400 * SECOND, *post))))
         rounds.apply_round()
         return (schedule.reported_bounds[1:] / SECOND).tolist()
 
     assert complete_round(1, 10 * SECOND) == [10, 12]
     assert complete_round() == [402, 400]
-    assert rounds.start_round(Round(0), 0) is None
+    assert rounds.start_round(0) is None
 
 
-def test_new_coordinator_sends_no_round_until_its_nodes_have_resent_their_frames(tmp_path_factory):
+def test_new_coordinator_sends_no_round_until_its_nodes_have_reported(tmp_path_factory):
     directory = tmp_path_factory.mktemp("host")
     table, loop, open_mesh = SyncTable(directory, 2), EventLoop(), Mock()
     table.header[GENERATION] = 4
     run_config = make_run_config(both_ways("a", "b", 0, 1000))
     context = CoordinatorContext(
-        run_config, 0, [0, 1], table, directory, memoryview(b""), open_mesh
+        run_config, 0, [0, 1], table, memoryview(b""), open_mesh, lambda: False
     )
     schedule = create_schedule(table, [0])
     sleeper = Sleeper(table, table.coordinator, loop)
-    exchange = HostExchange(context, schedule, loop, sleeper, lambda: True)
+    exchange = HostExchange(context, schedule, loop, sleeper, None)
     table.header[GENERATION] = 5  # the coordinator begins its generation once the socket exists
     for generation in (4, 5):
         schedule.generations[0] = generation

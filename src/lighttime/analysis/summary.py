@@ -167,6 +167,8 @@ class Summary(msgspec.Struct, kw_only=True):
     is_stopped: bool = False  # before the plan's end
     unoffered_bundles: int | None = None  # if `is_stopped`: the flows' submissions after the stop
     wall_time_s: float = 0.0
+    # By node, if any: every unscripted restart of its process, also those that changed nothing.
+    process_restarts: dict[str, int] = {}
     record_count: int
     bundles: Outcomes
     bytes: Outcomes

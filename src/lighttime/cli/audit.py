@@ -67,6 +67,9 @@ def _format_run(summary: Summary) -> list[str]:
     if summary.restarts:
         unscripted_count = sum(not restart.scripted for restart in summary.restarts)
         lines.append(f"restarts: {len(summary.restarts):,} ({unscripted_count:,} unscripted)")
+    if counts := summary.process_restarts:
+        name = max(counts, key=counts.__getitem__)
+        lines.append(f"process restarts: {sum(counts.values()):,} ({counts[name]:,} of {name})")
     if summary.wall_delay_error and (error := summary.wall_delay_error.deep_space_relative):
         lines.append(
             f"deep-space delay error on the wall clock: p99 {error.p99:.3%}, max {error.max:.3%}"
@@ -121,6 +124,7 @@ def audit_command(
     try:
         previous = read_summary(run_directory)
         summary.wall_time_s = previous.wall_time_s
+        summary.process_restarts = previous.process_restarts
         if previous.is_stopped:  # the nodes' last events may precede the stop
             summary.is_stopped, summary.plan_time_s = True, previous.plan_time_s
     except InputError:

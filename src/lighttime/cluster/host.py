@@ -34,11 +34,12 @@ class HostStatus(msgspec.Struct):
     # this duration instead of a timestamp, so their clocks need not agree.
     elapsed_time: int | None = None
     sample_time: int = 0  # `time.monotonic_ns()` of the process that holds this status
-    # By node: its step count and its own plan time. In `nodes`, a snapshot hides a recomputation.
+    # By node: its step count and its own plan time. In `nodes`, a snapshot hides a rollback.
     progress: dict[int, tuple[int, int]] = {}
     stall_time: int = 0  # wall nanoseconds since any of its nodes made progress
     peer_errors: dict[int, str] = {}  # by host index: why this host cannot connect to that one
     mirror_errors: dict[int, str] = {}  # by node: why its mirror sessions keep failing
+    full_disks: dict[int, str] = {}  # by node: the disk on which it waits for space
     failure: str = ""
     connection_error: str = ""  # if set, the host did not answer and the other fields are unknown
 

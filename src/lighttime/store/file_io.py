@@ -31,6 +31,7 @@ _FALLOC_FL_PUNCH_HOLE: Final = 2
 
 _logger: Final = logging.getLogger(__name__)
 _max_timeout_seconds = math.inf
+_full_disk_observers: Final[list[Callable[[str], None]]] = []
 _libc: Final = ctypes.CDLL(None)
 _libc.sync_file_range.argtypes = [ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint]
 _libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
@@ -55,12 +56,22 @@ def limit_disk_full_timeout(seconds: float) -> None:
     _max_timeout_seconds = seconds
 
 
+def observe_full_disks(observer: Callable[[str], None]) -> None:
+    """Pass to `observer` the disk on which this process waits for space, or "" if there is none."""
+    _full_disk_observers.append(observer)
+    observer("")
+
+
 def wait_for_space(attempt: Callable[[], str]) -> None:
     """Repeat `attempt` while it returns the description of a full disk, or raise DiskFullError."""
     timeout_seconds = min(DISK_FULL_TIMEOUT_SECONDS, _max_timeout_seconds)
     # A count instead of a deadline, which would expire while the process is paused.
     for retry_count in itertools.count():
-        if not (disk := attempt()):
+        disk = attempt()
+        if bool(disk) != bool(retry_count):  # the wait begins or ends
+            for observer in _full_disk_observers:
+                observer(disk)
+        if not disk:
             return
         if retry_count * _DISK_FULL_RETRY_SECONDS >= timeout_seconds:
             raise DiskFullError(f"{disk} is full; free some space and resume the run")

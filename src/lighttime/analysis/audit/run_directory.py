@@ -218,7 +218,10 @@ def _complete_audit(run_directory: Path) -> Summary | None:
 
 
 def audit_run(
-    run_directory: Path, start_time: float | None = None, stop_time: int | None = None
+    run_directory: Path,
+    start_time: float | None = None,
+    stop_time: int | None = None,
+    process_restarts: dict[str, int] | None = None,
 ) -> Summary:
     """Audit a run and write its summary.
 
@@ -231,5 +234,6 @@ def audit_run(
         summary.is_stopped, summary.plan_time_s = True, stop_time / SECOND
     if start_time is not None:
         summary.wall_time_s = time.monotonic() - start_time
+    summary.process_restarts = process_restarts or {}
     write_summary(summary, run_directory)
     return summary

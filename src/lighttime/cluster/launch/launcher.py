@@ -303,7 +303,12 @@ class Launcher:
                 raise RunError("another launcher is collecting the results again")
             self.on_status(build_run_status(self.run_directory, manifest, []))
             stop_time = manifest.plan_time if manifest.plan_time < manifest.plan_end else None
-            audit = partial(audit_run, directory, self.start_time, stop_time)
+            restart_counts = {
+                manifest.layout.node_names[node.node]: node.count_restarts()
+                for node in manifest.closed_nodes
+                if node.count_restarts()
+            }
+            audit = partial(audit_run, directory, self.start_time, stop_time, restart_counts)
             summary = retry_on_full_disk(directory, audit)
             # A node that was restarted after it had closed reports no stored bytes.
             closed_nodes = [

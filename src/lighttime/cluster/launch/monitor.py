@@ -175,12 +175,7 @@ class Monitor:
         self._direct_hosts(directory, manifest, statuses)
         self._reopen_hosts(directory, statuses)
         self._record_progress(directory, statuses, nodes)
-        if (
-            manifest.is_stopping
-            and self._is_stalled()
-            and is_installed
-            and has_partial_service(layout, statuses)
-        ):
+        if self._is_stalled() and is_installed and has_partial_service(layout, statuses):
             self._renew_epoch(directory)
             return False
         self._report_status(manifest, statuses, is_inspected)
@@ -266,7 +261,7 @@ class Monitor:
                 self.deployment.notify_hosts(reopen_host)
 
     def _renew_epoch(self, directory: Path) -> None:
-        """Act as `resume`: recomputed nodes wait for frames that closed, paced ones never send."""
+        """Act as `resume`: a fast-forward cannot be rolled back beside paced nodes."""
         with hold_file_lock(get_lock_path(directory, "deployment")):
             manifest = read_manifest(directory, self._run_id)
             if manifest.layout.epoch != self.deployment.layout.epoch or manifest.failure:
@@ -274,7 +269,7 @@ class Monitor:
             try:
                 manifest = renew_epoch(directory, manifest, None)
             except (OSError, InputError) as error:
-                raise RunError(f"cannot begin a new epoch to close the nodes: {error}") from error
+                raise RunError(f"cannot begin a new epoch: {error}") from error
             self.deployment.close()
             self.deployment = Deployment.open(self._host_directory, manifest)
             deploy_run(self._run_directory, directory, manifest, self.deployment)

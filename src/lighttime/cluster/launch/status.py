@@ -12,6 +12,7 @@ from lighttime.cluster.launch.deployment import Deployment, describe_takeover, m
 from lighttime.cluster.launch.failover_follower import list_failed_over_hosts, read_latest_manifest
 from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.local.process_lock import is_file_locked
+from lighttime.cluster.local.restarts import BACKOFF_EXIT_COUNT, describe_exit_cause
 from lighttime.cluster.manifest import Manifest, get_lock_path, read_manifest
 from lighttime.cluster.placement.layout import Layout
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
@@ -50,6 +51,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     plan_time_s: float
     stored_bytes: int
     waiting_for: str | None  # the node that is furthest behind, unless it is this one
+    restart_count: int = 0  # of its process, apart from scripted crashes
+    last_exit_cause: str | None = None
 
 
 class RunStatus(msgspec.Struct, frozen=True):
@@ -86,7 +89,7 @@ def _describe_partition(layout: Layout, statuses: list[HostStatus], target: int)
 def _describe_stall_causes(
     layout: Layout, statuses: list[HostStatus], has_launcher: bool
 ) -> list[str]:
-    """Name the unreachable hosts and the paused or dead processes."""
+    """Name the unreachable hosts, the full disks, and the paused, dead or dying processes."""
     stall_causes = []
     for index, status in enumerate(statuses):
         host = f"host {layout.get_host_name(index)}"
@@ -119,6 +122,15 @@ def _describe_stall_causes(
         if node.is_paused:
             stall_causes.append(
                 f"{layout.describe_node(node.node)}, which is paused (pid {node.pid})"
+            )
+        elif disk := status.full_disks.get(node.node):
+            stall_causes.append(f"{layout.describe_node(node.node)}, which needs space on {disk}")
+        elif node.early_exit_count >= BACKOFF_EXIT_COUNT and (
+            is_dead or node.phase < PHASE_RUNNING
+        ):
+            stall_causes.append(
+                f"{layout.describe_node(node.node)}, which has died {node.early_exit_count} times "
+                f"in a row soon after its start, last of {describe_exit_cause(node.exit_cause)}"
             )
         elif is_dead and (status.is_supervisor_paused or not is_supervised):
             condition = "paused" if status.has_supervisor else "not running"
@@ -238,6 +250,8 @@ def build_run_status(
                 else "absent",
                 plan_time_s=node.plan_time / SECOND,
                 stored_bytes=node.stored_bytes,
+                restart_count=node.count_restarts(),
+                last_exit_cause=describe_exit_cause(node.exit_cause) if node.exit_cause else None,
                 waiting_for=layout.node_names[node.waiting_for]
                 if node.waiting_for >= 0 and node.phase < PHASE_FINISHED
                 else None,

@@ -28,7 +28,7 @@ from lighttime.store.layout import encode_file_name, get_store_directory
 
 # A row of the status table is the node's `NodeContext.status`, then the supervisor's columns.
 STATUS_ERROR_COUNT: Final = context.STATUS_WIDTH
-STATUS_RESTART_COUNT: Final = STATUS_ERROR_COUNT + 1
+STATUS_START_COUNT: Final = STATUS_ERROR_COUNT + 1
 STATUS_EARLY_EXIT_COUNT: Final = STATUS_ERROR_COUNT + 2
 STATUS_EXIT_CAUSE: Final = STATUS_ERROR_COUNT + 3
 STATUS_FORK_TIME: Final = STATUS_ERROR_COUNT + 4  # `time.monotonic_ns()`; in a backoff, its end
@@ -57,9 +57,12 @@ class NodeStatus(msgspec.Struct, array_like=True):
     is_paused: bool = False
     miss_count: int = 0
     creation_time: int = 0  # the latest of the bundles that the node recovered
-    restart_count: int = 0  # after its own unscripted exits, in this epoch
+    start_count: int = 0  # of its process, in all epochs and apart from scripted crashes
     early_exit_count: int = 0  # consecutive exits soon after a start
     exit_cause: int = 0  # of the last one; see `restarts.describe_exit_cause`
+
+    def count_restarts(self) -> int:
+        return max(0, self.start_count - 1)
 
 
 def compute_initial_elapsed_time(nodes: list[NodeStatus], speed: float) -> int:
@@ -98,7 +101,7 @@ class StatusTable:
             error_count=row[STATUS_ERROR_COUNT],
             miss_count=row[context.STATUS_MISS_COUNT],
             creation_time=row[context.STATUS_CREATION_TIME],
-            restart_count=row[STATUS_RESTART_COUNT],
+            start_count=row[STATUS_START_COUNT],
             early_exit_count=row[STATUS_EARLY_EXIT_COUNT],
             exit_cause=row[STATUS_EXIT_CAUSE],
         )
@@ -220,6 +223,18 @@ class HostState:
     def _get_mirror_error_path(self, node: int) -> Path:
         return self.runtime_directory / f"mirror-error-{node}.json"
 
+    def read_full_disk(self, node: int) -> str:
+        return read_record(self.runtime_directory / f"full-disk-{node}.json", str) or ""
+
+    def record_full_disk(self, node: int, disk: str) -> None:
+        """Record the `disk` on which `node` waits for space; "" means that it does not wait."""
+        path = self.runtime_directory / f"full-disk-{node}.json"
+        with contextlib.suppress(OSError):
+            if disk:
+                write_record(path, resolve_pinned_paths(disk), sync=False)
+            else:
+                path.unlink()
+
     def read_statuses(self, nodes: list[int]) -> list[NodeStatus]:
         """Read the status table or, if it is gone, its last snapshot."""
         with contextlib.suppress(FileNotFoundError):
@@ -234,6 +249,8 @@ class HostState:
 
         def restore_node(status: NodeStatus) -> NodeStatus:
             saved = snapshot.get(status.node, status)
+            if saved.start_count > status.start_count:
+                status = msgspec.structs.replace(status, start_count=saved.start_count)
             if saved.plan_time <= status.plan_time or status.phase == context.PHASE_CLOSED:
                 return status
             progress = {name: getattr(saved, name) for name in _PROGRESS_FIELDS}

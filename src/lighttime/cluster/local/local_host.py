@@ -96,6 +96,8 @@ class LocalHost:
                 if state.get_node_lock(node.node).get_holder() is None:
                     node.pid = 0
                 node.is_paused = is_process_paused(node.pid)
+                if node.pid and (disk := state.read_full_disk(node.node)):
+                    status.full_disks[node.node] = disk
                 if node.pid and (reason := state.read_mirror_error(node.node)):
                     status.mirror_errors[node.node] = reason
         status.sample_time = time.monotonic_ns()
@@ -214,7 +216,7 @@ class LocalHost:
     def _write_served_epoch(self, epoch: int, min_phase: int) -> None:
         state = self.state
         # The startup lock orders this with `kill_nodes` in another launcher's process, and with a
-        # restarted node's choice between a recomputation and its store.
+        # restarted node's choice between a rollback and its store.
         with self.lock, hold_file_lock(state.startup_lock_path):
             assignment = state.read_assignment()
             if not (assignment and assignment.layout.epoch == epoch and state.active_path.exists()):

@@ -13,7 +13,7 @@ from lighttime.cluster.local.host_state import (
     STATUS_EARLY_EXIT_COUNT,
     STATUS_EXIT_CAUSE,
     STATUS_FORK_TIME,
-    STATUS_RESTART_COUNT,
+    STATUS_START_COUNT,
 )
 from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.store.errors import DiskFullError, StoreError
@@ -26,10 +26,10 @@ _MAX_BACKOFF: Final = 20 * SECOND
 # A positive cause is a signal number. The process itself writes the first four of the others.
 _EXCEPTION, _STORE_ERROR, _MEMORY_ERROR, _DISK_FULL, _OOM_KILL = range(-1, -6, -1)
 _CAUSE_NAMES: Final = {
-    0: "cause unknown",
-    _EXCEPTION: "an exception; see its log",
-    _STORE_ERROR: "an error of its store; see its log",
-    _MEMORY_ERROR: "out of memory",
+    0: "an unknown cause",
+    _EXCEPTION: "an exception",
+    _STORE_ERROR: "an error of its store",
+    _MEMORY_ERROR: "MemoryError (out of memory)",
     _DISK_FULL: "a full disk",
     _OOM_KILL: "SIGKILL while the machine was out of memory",
 }
@@ -63,6 +63,7 @@ def is_backing_off(row: memoryview) -> bool:
 
 
 def record_fork(row: memoryview) -> None:
+    row[STATUS_START_COUNT] += 1
     row[STATUS_FORK_TIME] = time.monotonic_ns()
 
 
@@ -91,7 +92,6 @@ class ExitRecorder:
             cause = row[STATUS_EXIT_CAUSE]
         end_backoff_if_stable(row)
         row[STATUS_EXIT_CAUSE] = cause
-        row[STATUS_RESTART_COUNT] += 1
         row[STATUS_EARLY_EXIT_COUNT] += 1
         if (excess_count := row[STATUS_EARLY_EXIT_COUNT] - BACKOFF_EXIT_COUNT) >= 0:
             backoff = min(_MIN_BACKOFF << excess_count, _MAX_BACKOFF)

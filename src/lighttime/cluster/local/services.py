@@ -43,7 +43,7 @@ from lighttime.plan.memory import retain_freed_memory
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
-from lighttime.store.file_io import create_directory, create_entry
+from lighttime.store.file_io import create_directory, create_entry, observe_full_disks
 from lighttime.store.history import History
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
@@ -111,6 +111,7 @@ class HostServices:
         return self._has_unpaced_part and not self._has_left_fast_forward()
 
     def run_node(self, node: int, status: memoryview) -> None:
+        observe_full_disks(partial(self._state.record_full_disk, node))
         run_node(
             NodeContext(
                 run_config=self._run_config,

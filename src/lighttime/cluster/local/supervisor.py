@@ -27,6 +27,7 @@ from lighttime.cluster.errors import DiskFullTimeoutError, RunError
 from lighttime.cluster.local.host_state import (
     STATUS_ERROR_COUNT,
     STATUS_EXIT_CAUSE,
+    STATUS_START_COUNT,
     HostState,
     StatusTable,
     compute_initial_elapsed_time,
@@ -146,6 +147,8 @@ class Supervisor:
             self._table = StatusTable(state.table_path)
             if previous_table is not None:
                 self._table.copy_supervisor_columns(previous_table)
+            for status in state.read_statuses(self._node_indexes):  # with those of the snapshot
+                self._table.get_row(status.node)[STATUS_START_COUNT] = status.start_count
             release_path.touch()
         self._exits = ExitRecorder()
         self._is_rollback_due = False
@@ -319,7 +322,7 @@ class Supervisor:
         self._reap_children()
         child.is_exit_recorded = True
         cause = self._exits.record_exit(child.row, pid)
-        _logger.warning("restarting %s, whose pid %d died (%s)", child.description, pid, cause)
+        _logger.warning("restarting %s, whose pid %d died of %s", child.description, pid, cause)
         is_stateful = child is self._coordinator or child in self._nodes
         if is_stateful and self._services.can_roll_back():
             self._is_rollback_due = True
