@@ -3,7 +3,7 @@
     python benchmarks/recovery.py SCENARIO node,machine [RUN OPTION]...
 
 The second argument lists what is killed: the busiest node, or all processes. Each failure occurs
-just before the next checkpoints are due, unless the traffic would end first.
+just before the next checkpoint is expected, unless the traffic would end first.
 Each figure is the wall time until all nodes have passed the latest plan time before the failure.
 Memory and disk are the largest drops of the machine's free amounts.
 """
@@ -15,7 +15,6 @@ import sys
 import tempfile
 import threading
 import time
-from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
@@ -26,8 +25,8 @@ from synchronization import read_cpu_seconds, wait_for_nodes
 from lighttime.cluster.local.host_state import StatusTable
 from lighttime.cluster.local.resources import describe_machine
 from lighttime.cluster.manifest import read_manifest
-from lighttime.emulator.checkpoints import compute_period
 from lighttime.emulator.context import PHASE_RUNNING, STATUS_PID
+from lighttime.emulator.sync.table import SyncTable
 
 CHECKPOINT_AGE_SHARE = 0.95  # of the period
 # Shares of the traffic's duration.
@@ -54,6 +53,18 @@ class MeasuredRun:
         self.host, pids = wait_for_nodes(launcher, run_directory)
         self.traffic_end = read_manifest(run_directory).traffic_end
         self.rows = list(map(StatusTable(self.host.state.table_path).get_row, range(len(pids))))
+        self.halts = []  # the start and end of each checkpoint before the first failure
+        table = SyncTable(self.host.state.runtime_directory, len(pids))
+        threading.Thread(target=self.record_halts, args=(table,), daemon=True).start()
+
+    def record_halts(self, table):
+        while True:
+            if table.has_halted():
+                start = time.monotonic()
+                while table.has_halted():
+                    time.sleep(0.005)
+                self.halts.append((start, time.monotonic()))
+            time.sleep(0.005)
 
     def has_passed(self, plan_time):
         time.sleep(0.1)
@@ -69,9 +80,13 @@ class MeasuredRun:
 
     def wait_for_old_checkpoints(self, max_share):
         """Return when the nodes are about to replace their checkpoints, or at `max_share`."""
-        period = compute_period(len(self.rows))
-        deadline = time.time() + (CHECKPOINT_AGE_SHARE * period - time.time()) % period
-        while time.time() < deadline and not self.has_passed(max_share * self.traffic_end):
+        if len(self.halts) < 2:
+            return
+        period, start = self.halts[-1][0] - self.halts[-2][1], self.halts[-1][1]
+        deadline = (
+            time.monotonic() + (CHECKPOINT_AGE_SHARE * period + start - time.monotonic()) % period
+        )
+        while time.monotonic() < deadline and not self.has_passed(max_share * self.traffic_end):
             pass
 
     def kill_node(self, node):
@@ -89,13 +104,14 @@ class MeasuredRun:
 
 def print_resources(run, samples, share):
     run.wait_for_plan_time(share * run.traffic_end)
-    sizes = Counter()
-    for path in run.host.state.frame_directory.iterdir():
-        with suppress(FileNotFoundError):  # a checkpoint has been renamed
-            sizes["checkpoints" if path.suffix else "logs"] += path.stat().st_size / 1e9
+    size = 0
+    for path in run.host.state.checkpoint_directory.glob("*/*"):
+        with suppress(FileNotFoundError):  # a later checkpoint has replaced it
+            size += path.stat().st_size
+    durations = ", ".join(f"{end - start:.2f}" for start, end in run.halts)
     print(
-        f"at {share:.0%}: {describe_peaks(samples)}, frame logs {sizes['logs']:.2f} GB, "
-        f"checkpoints {sizes['checkpoints']:.2f} GB",
+        f"at {share:.0%}: {describe_peaks(samples)}, checkpoints {size / 1e9:.2f} GB, "
+        f"halted for [{durations}] s",
         flush=True,
     )
 
