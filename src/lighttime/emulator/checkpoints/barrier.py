@@ -32,9 +32,9 @@ from lighttime.emulator.sync.table import (
 _READY: Final = 2  # that checkpoint is synced and copied, and the next is due
 _HALTED: Final = 0  # its nodes have halted, and their frames have been sent
 _CYCLE_LENGTH: Final = 3
-_MAX_TIME_SHARE: Final = 0.02  # of the wall time, for which the nodes are halted
+_MAX_TIME_SHARE: Final = 0.025  # of the wall time, for which the nodes are halted
 _MIN_PERIOD_SECONDS: Final = 5.0
-_ESTIMATED_NODE_SECONDS: Final = 0.02  # on one core; it sets the first period
+_ESTIMATED_NODE_SECONDS: Final = 0.03  # on one core; it sets the first period
 _ROLLBACK_POLL_SECONDS: Final = 0.2
 
 
