@@ -74,13 +74,6 @@ def test_each_exceeded_limit_names_its_remedy(limit, remedy):
     assert remedy in problem
 
 
-def test_disk_that_a_restart_would_fill_is_a_warning():
-    result = check_month(10, disk_bytes=45 * 10**9)
-    assert result.problems == []
-    (warning,) = result.warnings
-    assert "if its nodes are restarted" in warning
-
-
 def test_memory_of_each_host_includes_the_cost_tables_of_all_nodes():
     def estimate_memory(node_count):
         nodes = ["a", "b", *map(str, range(node_count - 2))]

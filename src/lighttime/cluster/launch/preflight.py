@@ -50,7 +50,7 @@ _SYNC_RECORD_COUNT: Final = 1000
 # Up to this many nodes, the events can outrun the disk until each node is at its retained limit.
 _MAX_SMALL_NODE_COUNT: Final = 32
 _NODE_DISK: Final = 3_800_000
-_RECORD_DISK: Final = 33  # in the frame log, the store's ledger and the exported one
+_RECORD_DISK: Final = 33  # in the store's ledger, its copy on another host, and the export
 _RECORD_LOG_DISK: Final = 25
 _MAX_LOG_DISK: Final = 20_000_000  # per node
 _CONTACT_DISK: Final = 220  # in the run's input
@@ -85,8 +85,7 @@ class ResourceEstimate:
     in_process_memory_bytes: int  # expected, with the in-process driver
     min_disk_bytes: int
     expected_disk_bytes: int  # on the sampled routes; a fast disk needs less
-    max_disk_bytes: int  # on any routes and any disk, without restarts
-    restart_disk_bytes: int  # if all nodes restart, and keep their old payloads while they catch up
+    max_disk_bytes: int  # on any routes and any disk
 
 
 @dataclass(frozen=True)
@@ -288,7 +287,6 @@ class ResourceModel:
             min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
             expected_disk_bytes=int(disk),
             max_disk_bytes=int(disk + max_file_size - payload_size),
-            restart_disk_bytes=int(disk + payload_size),
         )
 
 
@@ -340,9 +338,4 @@ def check_resources(estimate: ResourceEstimate, machine: Machine, name: str) -> 
         estimate.expected_disk_bytes,
         "use a larger disk, --payload virtual or a shorter --duration",
     )
-    if estimate.expected_disk_bytes <= machine.disk_bytes < estimate.restart_disk_bytes:
-        result.warnings.append(
-            f"{name} has {describe_size(machine.disk_bytes)} of free disk space, and the run may "
-            f"need about {describe_size(estimate.restart_disk_bytes)} if its nodes are restarted"
-        )
     return result

@@ -48,6 +48,7 @@ class HostProgress(msgspec.Struct, array_like=True, frozen=True, tag=2):
     restorable: list[CheckpointId] | None = None  # for all its nodes; None until that is known
     token: int = 0  # derived from the nonces of all hosts, once it has chosen a checkpoint
     step: int = 0
+    has_caught_up: bool = False  # its nodes have passed the `reached_time` of all hosts
     has_left: bool = False  # it takes no further step
 
 
@@ -84,7 +85,8 @@ class CheckpointBarrier:
         return self._begun_step == 1
 
     def receive_progress(self, host: int, progress: HostProgress) -> None:
-        self._peers[host] = progress
+        if host in self._peers:
+            self._peers[host] = progress
 
     def handle_restart(self, host: int) -> None:
         """Note that the coordinator of `host` is another process than before."""
@@ -92,26 +94,32 @@ class CheckpointBarrier:
             self._peers[host] = None
         elif self._context.can_roll_back():
             raise RollbackRequiredError(f"host {host} has restarted")
-        else:
+        else:  # that host must not roll back beside paced nodes
+            self._peers.clear()
+            self._update_progress(restorable=None, has_caught_up=True)
             self._leave_barrier()
 
-    def leave_barrier(self, passed_time: int) -> bool:
-        """Return whether the running nodes, which have passed `passed_time`, may close."""
-        hosts = [self.progress, *filter(None, self._peers.values())]
-        if passed_time < min(max(host.reached_time for host in hosts), self._end_time):
+    def request_close(self) -> bool:
+        """Return whether the running nodes may close. Closed ones could hold other hosts back."""
+        if not all(h.has_caught_up for h in self._list_hosts()):
             return False
         self._leave_barrier()
         return True
 
     def advance_step(self, passed_time: int, has_delivered_frames: bool) -> None:
-        if self.progress.has_left:
-            return
+        """`passed_time` is the plan time that all nodes of this host have passed."""
         if self.is_starting() and not self._choose_checkpoint():
+            return
+        if not self.progress.has_caught_up and not self.is_starting():
+            reached_time = max(host.reached_time for host in self._list_hosts())
+            if passed_time >= min(reached_time, self._end_time):
+                self._update_progress(has_caught_up=True)
+        if self.progress.has_left:
             return
         step = self._begun_step
         if self.progress.step < step and self._is_step_complete(passed_time):
             self._update_progress(step=step)
-        hosts = [self.progress, *filter(None, self._peers.values())]
+        hosts = self._list_hosts()
         if any(host.has_left and host.step < step for host in hosts):
             self._leave_barrier()
         elif has_delivered_frames and all(
@@ -119,13 +127,20 @@ class CheckpointBarrier:
         ):
             self._begin_next_step(passed_time)
 
+    def _list_hosts(self) -> list[HostProgress]:
+        return [self.progress, *filter(None, self._peers.values())]
+
     def _update_progress(self, **changes: object) -> None:
         self.progress = msgspec.structs.replace(self.progress, **changes)
 
     def _leave_barrier(self) -> None:
+        """Abandon any checkpoint in progress."""
+        if self.progress.has_left:
+            return
         self._update_progress(has_left=True)
-        if self._begun_step % _CYCLE_LENGTH != _READY:
-            self._begun_step += _CYCLE_LENGTH
+        while self._begun_step % _CYCLE_LENGTH != _READY:
+            self._begun_step += 1
+        if self._table.has_halted():
             self._table.begin_generation(is_halted=False)
 
     def _choose_checkpoint(self) -> bool:
@@ -138,7 +153,7 @@ class CheckpointBarrier:
             if (inventory := read_inventory(self._table.directory)) is None:
                 return False
             self._update_progress(restorable=inventory.restorable)
-        hosts = [self.progress, *filter(None, self._peers.values())]
+        hosts = self._list_hosts()
         offers = [set(host.restorable) for host in hosts if host.restorable is not None]
         if len(offers) <= len(self._peers):
             return False
@@ -185,7 +200,10 @@ class CheckpointBarrier:
     def _schedule_checkpoint(self) -> None:
         """Use the shorter of the last two durations, so that one paused process delays nothing."""
         now, duration = time.monotonic(), self._last_duration
-        if not self.is_starting():
+        if self.is_starting():
+            if self.progress.reached_time:  # frequent failures must not prevent all progress
+                duration = 0
+        else:
             self._last_duration = now - self._halt_time
             is_first = self._begun_step <= 1 + _CYCLE_LENGTH
             duration = self._last_duration if is_first else min(duration, self._last_duration)

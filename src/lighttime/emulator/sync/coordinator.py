@@ -132,8 +132,6 @@ class Coordinator:
             header[IS_CLOSING] = 1
             for node in self._schedule.nodes.tolist():
                 self._sleeper.wake_process(node, HAS_INPUT)
-        elif self._is_open() and (
-            self._barrier is None or self._barrier.leave_barrier(self._passed_time)
-        ):
+        elif self._is_open() and (self._barrier is None or self._barrier.request_close()):
             self._is_stopping = True
             self._table.begin_generation(is_halted=True)

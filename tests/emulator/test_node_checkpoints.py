@@ -1,0 +1,143 @@
+"""A node's checkpoint restores its store, and no damage to it goes unnoticed."""
+
+import errno
+import os
+import shutil
+from contextlib import closing
+from dataclasses import replace
+
+import pytest
+
+from lighttime.emulator.checkpoints.barrier import RollbackRequiredError
+from lighttime.emulator.checkpoints.config import StateCodec
+from lighttime.emulator.checkpoints.files import (
+    REJECTED_NAME,
+    CheckpointId,
+    get_archive_path,
+    list_checkpoints,
+    read_archive_size,
+)
+from lighttime.emulator.checkpoints.node_checkpoints import NodeCheckpoints
+from lighttime.emulator.checkpoints.state_pickle import SharedObjects
+from lighttime.emulator.node_store import OutdatedStoreError
+from lighttime.emulator.sync.table import CHECKPOINT_NUMBER, CHECKPOINT_TOKEN
+from lighttime.ledger import schema
+from lighttime.ledger.columns import view_rows
+from lighttime.plan.constants import SECOND
+from lighttime.protocol.custody.recovery import DurableState
+from lighttime.store import layout, log_format
+from lighttime.store.disk import DiskStore
+from lighttime.store.ledger_archive import read_ledger_chunks
+from tests.support.custody_order import StoreImage
+from tests.support.local_nodes import start_local_nodes
+from tests.support.scenarios import both_ways, make_flow, make_run_config
+
+
+class Source:
+    """Node a, which accepts a bundle every 10 s and has no contact yet."""
+
+    def __init__(self, host):
+        context, self.sync = host.contexts[0], host.syncs[0]
+        codec = StateCodec(SharedObjects(host.run_config), b"key")
+        self.context = replace(
+            context,
+            checkpoints=replace(context.checkpoints, codec=codec),
+            open_store=lambda: DiskStore(context.store_directory),
+        )
+        self.checkpoints = NodeCheckpoints(self.context)
+        self.directory = context.checkpoints.directory / "0"
+
+    def select_checkpoint(self, number):
+        self.context.table.header[[CHECKPOINT_NUMBER, CHECKPOINT_TOKEN]] = number, 7
+        return CheckpointId(number, 7).get_path(self.directory)
+
+    def write_checkpoint(self, number):
+        """Checkpoint `number` has 10 times as many bundles."""
+        node = self.sync.node
+        while node.get_next_time() < 100 * number * SECOND:
+            node.run_event(node.get_next_time())
+        node.advance_clock(100 * number * SECOND - 1)
+        node.agent.finish_event()
+        node.committer.add_commit_point(node.agent)
+        node.committer.write_commit(node.now, True)
+        path = self.select_checkpoint(number)
+        self.checkpoints.write_checkpoint(self.sync)
+        return path
+
+    def restore_checkpoint(self, number):
+        """Return the content of the store."""
+        self.sync.node.committer.store.close()
+        self.select_checkpoint(number)
+        with closing(NodeCheckpoints(self.context).restore_node().node.committer.store):
+            directory, records = self.context.store_directory, []
+            for frame in layout.read_active_segment(directory / "current")[1].frames:
+                log_format.apply_records(records, frame)
+            rows = b"".join(read_ledger_chunks(directory))
+            return StoreImage(records, rows, [(directory / "current/payload").read_bytes()])
+
+
+@pytest.fixture
+def source():
+    flow = make_flow("a", "b", count=50, interval=10, lifetime=100_000)
+    with start_local_nodes(make_run_config(both_ways("a", "b", 5000, 9000), [flow])) as host:
+        yield Source(host)
+
+
+@pytest.mark.parametrize("number", [2, 3])
+def test_store_has_the_ledger_records_and_payloads_of_either_kept_checkpoint(source, number):
+    for written_number in (1, 2, 3):
+        source.write_checkpoint(written_number)
+    assert [item.number for item in list_checkpoints(source.directory)] == [2, 3]
+    image = source.restore_checkpoint(number)
+    accepted = {bundle for bundle, _ in image.list_bundles(schema.ACCEPT)}
+    assert image.list_held_bundles(DurableState) == accepted
+    assert 10 * (number - 1) < len(accepted) <= 10 * number
+    assert view_rows(image.ledger_rows)[-2:, 1].tolist() == [schema.FAILURE, schema.REGENERATE]
+    assert list_checkpoints(source.directory)[-1].number == number
+
+
+@pytest.mark.parametrize("is_archive", [False, True])
+def test_file_that_is_damaged_or_truncated_anywhere_is_rejected(source, is_archive):
+    checkpoint_path = source.write_checkpoint(1)
+    checkpoint_content = checkpoint_path.read_bytes()
+    path = get_archive_path(source.context.store_directory) if is_archive else checkpoint_path
+    content = path.read_bytes()[: read_archive_size(checkpoint_path) if is_archive else None]
+    for offset in {*range(48), *range(0, len(content), 37), len(content) - 1}:
+        flipped = bytearray(content)
+        flipped[offset] ^= 1
+        for damaged in (flipped, content[:offset]):
+            checkpoint_path.write_bytes(checkpoint_content)
+            path.write_bytes(damaged)
+            with pytest.raises(RollbackRequiredError, match="ignoring checkpoint 1"):
+                source.restore_checkpoint(1)
+    assert list_checkpoints(source.directory.with_name(REJECTED_NAME)) == [(1, 7)]
+
+
+def test_file_of_another_checkpoint_is_rejected(source):
+    source.write_checkpoint(1).replace(source.write_checkpoint(2))
+    with pytest.raises(RollbackRequiredError, match="it is corrupt"):
+        source.restore_checkpoint(2)
+
+
+def test_unreadable_archive_is_rejected(source, monkeypatch):
+    def fail_read(*_):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    source.write_checkpoint(1)
+    monkeypatch.setattr(os, "preadv", fail_read)
+    with pytest.raises(RollbackRequiredError, match="unreadable"):
+        source.restore_checkpoint(1)
+
+
+def test_failed_write_is_logged_and_leaves_no_file(source, caplog):
+    source.directory.touch()
+    assert not source.write_checkpoint(1).exists()
+    assert "cannot write checkpoint 1" in caplog.text
+
+
+def test_no_checkpoint_refers_to_a_store_that_has_replaced_the_open_one(source):
+    directory = source.context.store_directory
+    shutil.copytree(directory.rename(directory.with_name("detached")), directory)
+    with pytest.raises(OutdatedStoreError):
+        source.write_checkpoint(1)
+    assert not list_checkpoints(source.directory)
