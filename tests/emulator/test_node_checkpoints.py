@@ -23,7 +23,7 @@ from lighttime.emulator.node_store import OutdatedStoreError
 from lighttime.emulator.sync.table import CHECKPOINT_NUMBER, CHECKPOINT_TOKEN
 from lighttime.ledger import schema
 from lighttime.ledger.columns import view_rows
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import EXPEDITED, SECOND
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.store import layout, log_format
 from lighttime.store.disk import DiskStore
@@ -56,8 +56,6 @@ class Source:
         node = self.sync.node
         while node.get_next_time() < 100 * number * SECOND:
             node.run_event(node.get_next_time())
-        node.advance_clock(100 * number * SECOND - 1)
-        node.agent.finish_event()
         node.committer.add_commit_point(node.agent)
         node.committer.write_commit(node.now, True)
         path = self.select_checkpoint(number)
@@ -78,7 +76,7 @@ class Source:
 
 @pytest.fixture
 def source():
-    flow = make_flow("a", "b", count=50, interval=10, lifetime=100_000)
+    flow = make_flow("a", "b", count=50, interval=10, lifetime=100_000, priority=EXPEDITED)
     with start_local_nodes(make_run_config(both_ways("a", "b", 5000, 9000), [flow])) as host:
         yield Source(host)
 
