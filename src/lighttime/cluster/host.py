@@ -15,6 +15,9 @@ class HostStatus(msgspec.Struct):
     epoch: int = -1  # -1 if the host has no record of the run
     epoch_id: str = ""
     known_epoch: int = -1  # the latest that its voter knows to be chosen
+    base_epoch_id: str = ""  # of that epoch's layout
+    is_standby: bool = False  # a failover has ended its nodes, and may start them again
+    failover_problem: str = ""  # why a failover that is due cannot proceed
     missing_voters: list[str] = []  # without which it cannot confirm `epoch` and start its nodes
     host_name: str = ""  # in its assignment
     daemon_id: str = ""  # random, for each daemon process
@@ -31,11 +34,12 @@ class HostStatus(msgspec.Struct):
     # this duration instead of a timestamp, so their clocks need not agree.
     elapsed_time: int | None = None
     sample_time: int = 0  # `time.monotonic_ns()` of the process that holds this status
-    # By node: its step count and its own plan time. In `nodes`, a snapshot hides a recomputation.
+    # By node: its step count and its own plan time. In `nodes`, a snapshot hides a rollback.
     progress: dict[int, tuple[int, int]] = {}
     stall_time: int = 0  # wall nanoseconds since any of its nodes made progress
     peer_errors: dict[int, str] = {}  # by host index: why this host cannot connect to that one
     mirror_errors: dict[int, str] = {}  # by node: why its mirror sessions keep failing
+    full_disks: dict[int, str] = {}  # by node: the disk on which it waits for space
     failure: str = ""
     connection_error: str = ""  # if set, the host did not answer and the other fields are unknown
 
