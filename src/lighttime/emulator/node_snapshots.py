@@ -10,8 +10,8 @@ from functools import cache, partial
 from pathlib import Path
 from typing import Final, NamedTuple
 
+from lighttime.emulator.checkpoints.state_pickle import SharedObjects, decode_state, encode_state
 from lighttime.emulator.node import EmulatedNode
-from lighttime.emulator.state_pickle import SharedObjects, decode_state, encode_state
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.memory import MemoryStore

@@ -12,11 +12,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
+from lighttime.emulator.checkpoints.state_pickle import PluginStateError
 from lighttime.emulator.divergence import bound_read_ahead, find_load_limit
 from lighttime.emulator.driver import Driver, list_step_ends
 from lighttime.emulator.node_snapshots import Snapshot
 from lighttime.emulator.shards.driver import open_driver
-from lighttime.emulator.state_pickle import PluginStateError
 from lighttime.replay.past import Cost, Past, write_cost, write_rows
 from lighttime.replay.shared_files import SharedFiles
 from lighttime.replay.simulation import DRAIN_INTERVAL, ReplayLimits, exceeds_memory

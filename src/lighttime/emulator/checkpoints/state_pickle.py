@@ -33,7 +33,10 @@ _PACKAGES: Final = frozenset(["lighttime", "numpy", "msgspec", *sys.stdlib_modul
 _STATE_MODULES: Final = tuple(f"lighttime.{name}." for name in ("plan", "protocol", "emulator"))
 _CLASS_MODULES: Final = (
     *_STATE_MODULES[:2],
-    *(f"lighttime.{name}" for name in ("ledger.writer", "scenario.")),
+    *(
+        f"lighttime.{name}"
+        for name in ("ledger.writer", "scenario.", "store.memory", "store.extents")
+    ),
 )
 # The top-level modules of `emulator` have the node's state, and its packages have services.
 _EMULATOR_PACKAGE: Final = "lighttime.emulator"
