@@ -33,7 +33,8 @@ def test_equal_options_tie_and_a_dropped_product_is_a_cost(result):
     assert options["borrow"].rank == options["as-planned"].rank == 1
     assert 1 < options["failed"].rank < options["drop"].rank
     assert options["failed"].missed_count_difference.mean == 2
-    assert options["failed"].cost_difference.low > 0
+    difference = options["failed"].cost_difference
+    assert difference.higher_count == 5 and difference.low < difference.mean < difference.high
     assert [sample.late_count for sample in options["drop"].samples] == [1] * 5
     assert (options["drop"].dropped_count, options["drop"].dropped_bytes) == (1, 10**6)
 
@@ -243,14 +244,21 @@ def test_chance_rarely_separates_equal_options_and_pairing_finds_a_small_gain():
     assert rank_candidates(pair, is_random=True) == {1: (1, None, ""), 0: (2, 1, "cost")}
 
 
-def test_interval_covers_a_mean_difference_that_comes_from_rare_samples():
-    """One option is worse by 1 in 8% of the samples. A plain t interval covers 81% of the time."""
-    random, covered_count = np.random.default_rng(0), 0
+@pytest.mark.parametrize("sample_count", [5, 20])
+@pytest.mark.parametrize("baseline_chance", [0, 0.2])
+def test_interval_covers_a_mean_difference_that_comes_from_rare_samples(
+    sample_count, baseline_chance
+):
+    """One option is worse by 1 in 8% of the samples. A plain t interval covers at most 81%."""
+    random, intervals = np.random.default_rng(0), []
     for _ in range(200):
-        baseline = 1.0 * (random.random(20) < 0.2)
-        difference = estimate_difference(baseline + (random.random(20) < 0.08), baseline, True)
-        covered_count += difference.low <= 0.08 <= difference.high
-    assert covered_count >= 190
+        baseline = 1.0 * (random.random(sample_count) < baseline_chance)
+        values = baseline + (random.random(sample_count) < 0.08)
+        difference = estimate_difference(values, baseline, True)
+        assert (difference.low is None) == (np.ptp(values) == np.ptp(baseline) == 0)
+        intervals += [] if difference.low is None else [(difference.low, difference.high)]
+    assert len(intervals) > 50
+    assert np.mean([low <= 0.08 <= high for low, high in intervals]) >= 0.95
 
 
 def test_example_notebook_runs(tmp_path, capsys):

@@ -13,7 +13,7 @@ from lighttime.replay.selection import SIGNIFICANCE_LEVEL, compute_p_value
 
 
 class Difference(msgspec.Struct, frozen=True):
-    """The mean of paired differences. One random sample gives no confidence interval."""
+    """The mean of paired differences. Random samples that are all equal give no interval."""
 
     mean: float
     low: float | None
@@ -44,23 +44,37 @@ def compute_t_quantile(level: float, degrees: int) -> float:
     return math.sqrt(degrees) * math.tan(np.interp(1 - level, shares / shares[-1], angles))
 
 
-def estimate_difference(
-    values: FloatArray, baseline: FloatArray, is_random: bool, level: float = SIGNIFICANCE_LEVEL
-) -> Difference:
-    """Return the mean of `values - baseline`, with the t interval of confidence 1 - `level`.
+def _compute_half_width(differences: FloatArray, outlier: float, level: float) -> float:
+    """Return that of the t interval of confidence 1 - `level`.
 
     Most pairs are equal and a few differ widely, so small samples understate the variance. It
-    therefore includes one further pair that differs by the smaller range of the two arrays.
+    therefore includes one further pair that differs by `outlier`.
+    """
+    count = len(differences)
+    variance = differences.var(ddof=1) + outlier**2 / count
+    return compute_t_quantile(level, count - 1) * math.sqrt(variance / count)
+
+
+def estimate_difference(
+    values: FloatArray,
+    baseline: FloatArray,
+    is_random: bool,
+    level: float = SIGNIFICANCE_LEVEL,
+    other_values: Sequence[FloatArray] = (),
+) -> Difference:
+    """Return the mean of `values - baseline`, with the interval of confidence 1 - `level`.
+
+    It allows for a rare sample that differs by the range of all values, including the
+    `other_values` of further candidates. Samples that all agree say nothing of a rare one.
     """
     differences = values - baseline
-    mean, count = float(differences.mean()), len(differences)
-    counts = int((differences > 0).sum()), int((differences < 0).sum())
-    if count == 1:
+    mean, counts = float(differences.mean()), ((differences > 0).sum(), (differences < 0).sum())
+    if not (np.ptp(values) or np.ptp(baseline)):
         bound = None if is_random else mean
-        return Difference(mean, bound, bound, *counts)
-    variance = differences.var(ddof=1) + float(min(np.ptp(values), np.ptp(baseline))) ** 2 / count
-    width = compute_t_quantile(level, count - 1) * math.sqrt(variance / count)
-    return Difference(mean, mean - width, mean + width, *counts)
+        return Difference(mean, bound, bound, *map(int, counts))
+    outlier = float(np.ptp([values, baseline, *other_values]))
+    width = _compute_half_width(differences, outlier, level)
+    return Difference(mean, mean - width, mean + width, *map(int, counts))
 
 
 def compute_pair_level(candidate_count: int) -> float:
@@ -71,11 +85,19 @@ def compute_pair_level(candidate_count: int) -> float:
 def _is_reliably_higher(
     values: FloatArray, baseline: FloatArray, is_random: bool, level: float
 ) -> bool:
-    """Return whether the interval or, because one outlier widens that, the sign test says so."""
-    if not (values - baseline).mean() > 0:
+    """Return whether a t test or, because one outlier weakens that, the sign test says so.
+
+    Only the sign is at stake, so the outlier is smaller than that of `estimate_difference`.
+    """
+    differences = values - baseline
+    if not differences.mean() > 0:
         return False
-    item = estimate_difference(values, baseline, is_random, level)
-    return (item.low or 0) > 0 or compute_p_value(item.higher_count, item.lower_count) <= level
+    if len(differences) == 1:
+        return not is_random
+    outlier = float(min(np.ptp(values), np.ptp(baseline)))
+    counts = int((differences > 0).sum()), int((differences < 0).sum())
+    is_higher = bool(differences.mean() > _compute_half_width(differences, outlier, level))
+    return is_higher or compute_p_value(*counts) <= level
 
 
 def _find_advantage(first: Measures, second: Measures, is_random: bool, level: float) -> str:

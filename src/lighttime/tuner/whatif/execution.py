@@ -112,7 +112,10 @@ def _rank_options(
         dropped = item.products.filter("dropped")
         is_at_risk = ~pl.col("dropped") & (pl.col("on_time_probability") < 1)
         differences: list[Difference] = [
-            estimate_difference(item.get_values(name), first.get_values(name), is_random, level)
+            estimate_difference(
+                *(item.get_values(name), first.get_values(name), is_random, level),
+                [other.get_values(name) for other in evaluations],
+            )
             for name in _DIFFERENCE_FIELDS
         ]
         option = OptionResult(

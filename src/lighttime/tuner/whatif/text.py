@@ -83,7 +83,7 @@ def tabulate_options(summary: WhatIfSummary) -> TextTable:
         f"means over {format_count(sample_count, 'sample')}. At risk: missed in any sample."
     )
     if summary.is_random and sample_count > 1:
-        caption += " In parentheses: 95% confidence for all pairs together."
+        caption += " In parentheses: 95% confidence for all pairs together, if the samples vary."
     rows = [*map(format_row, summary.options)]
     return TextTable("Options", _OPTION_HEADERS, rows, caption)
 
