@@ -12,8 +12,10 @@ from typing import Final, NamedTuple
 
 from lighttime.emulator.checkpoints.state_pickle import SharedObjects, decode_state, encode_state
 from lighttime.emulator.node import EmulatedNode
+from lighttime.protocol.routing.search import _get_search_tables
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
+from lighttime.scenario.timeline import Timeline
 from lighttime.store.memory import MemoryStore
 
 _STATE_PACKAGES: Final = ("lighttime.plan", "lighttime.protocol", "lighttime.emulator")
@@ -59,12 +61,24 @@ class NodeFiles:
         """Return the first three arguments of `write_node`."""
         assert self.snapshot.directory
         data = (self.snapshot.directory / f"node-{index}").read_bytes()
-        node, store, frame_count = decode_state(data, self._shared, {})
+        node, store, frame_count = decode_state(data, self._shared, self._list_caches(index))
         return node, store, frame_count
 
     def write_node(
         self, node: EmulatedNode, store: MemoryStore, frame_count: int, directory: Path
     ) -> None:
         """`frame_count` is at least the sequence number of each frame that `node` has."""
-        encode = partial(encode_state, (node, store, frame_count), self._shared, {})
+        caches = self._list_caches(node.index)
+        encode = partial(encode_state, (node, store, frame_count), self._shared, caches)
         (directory / f"node-{node.index}").write_bytes(node.payloads.encode_detached(encode))
+
+    def _list_caches(self, index: int) -> dict[str, object]:
+        """Return what a node shares with the others of its process, so that it gets no copy."""
+        timeline, delay = Timeline(self.run_config), self.run_config.settings.processing_delay
+        caches: dict[str, object] = {}
+        for number, revision in enumerate(timeline.list_revisions(index)):
+            caches[f"search/{number}"] = _get_search_tables(revision.routing_tables, delay)
+            if self.run_config.revisions:
+                caches[f"plan/{number}"] = timeline.build_known_plan(revision, revision.time)
+        names = {id(cache): name for name, cache in caches.items()}  # a pickle has each only once
+        return {name: caches[name] for name in names.values()}

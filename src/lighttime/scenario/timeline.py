@@ -4,8 +4,9 @@ A node reads its future only through a `Timeline`, so `EmulatedNode.load_timelin
 journal/timeline.md has the reasons for this design.
 """
 
+import weakref
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Flow, Plan
@@ -13,6 +14,10 @@ from lighttime.plan.priority_changes import PriorityChange
 from lighttime.plan.settings import Settings
 from lighttime.scenario.intervals import has_equal_rows
 from lighttime.scenario.run_config import Crash, PlanRevision, RunConfig
+
+# By the identity of a live run's input, and of a plan's contacts and flows. The nodes of a process
+# share a plan, and thus its caches.
+_KNOWN_PLANS: Final[dict[int, dict[tuple[int, int], Plan]]] = {}
 
 
 class Stage(NamedTuple):
@@ -57,10 +62,15 @@ class Timeline:
 
     def build_known_plan(self, revision: PlanRevision, time: int) -> Plan:
         """Return the plan of a node that has `revision` at `time`."""
-        plan = self.run_config.plan
-        if not self.run_config.revisions:
-            return plan
-        return replace(plan, contacts=revision.contacts, flows=self.get_stage(time).flows)
+        run_config, flows = self.run_config, self.get_stage(time).flows
+        if not run_config.revisions:
+            return run_config.plan
+        if id(run_config) not in _KNOWN_PLANS:
+            weakref.finalize(run_config, _KNOWN_PLANS.pop, id(run_config), None)
+        plans, key = _KNOWN_PLANS.setdefault(id(run_config), {}), (id(revision.contacts), id(flows))
+        if key not in plans:
+            plans[key] = replace(run_config.plan, contacts=revision.contacts, flows=flows)
+        return plans[key]
 
     def list_changed_links(self, node: int, time: int) -> list[int]:
         """Return the links of `node` whose radio schedule a stage replaces at `time`."""
