@@ -24,8 +24,9 @@ A plan update alone does not hide a change. Each of these reads the whole plan b
 | The antenna allocation, which uses a pass's least and greatest delay | Signals that arrive before the branch keep their allocation. Found by 1 of 200 random networks, in which a contact added at 730 s moved a pass's start at 281 s by 64 µs. |
 | LTP, which treats a hop with parallel links differently, even if one has no contact yet | A parallel link cannot be added after plan time 0. |
 
-Input buffers are counted on the unchanged plan, so an added link with a short delay uses a buffer of up to
-64 kB that its receiver's budget does not reserve.
+Input buffers are counted on the unchanged plan. An added short link first used a buffer of up to 64 kB that no
+budget reserved, and the audit allowed it. Reserving it from the start would change the past, and reserving it at the
+branch can fail in a full store. Such a link now has no buffer, which costs one frame per small block.
 
 Beyond the seeded tests, the past's ledger was equal and the audit passed for changes of every kind on 200
 random networks (after the antenna fix), 254 cases of the fault simulation's generators, and ten benchmark
@@ -42,9 +43,17 @@ another router, their forwarder; open sessions continue. Storage, lifetimes and 
 The old forwarder must give up every list that it owns: the products held under overload were missed at
 first, and never left their node.
 
-A bundle's priority is in its header and in the audit's evidence, so a rule applies only to products that
-are created after the branch. A flow keeps its index and its earlier sequence numbers, and the
-reprioritized rows form a further flow of its class.
+For products that are created after the branch, a flow keeps its index and its earlier sequence numbers, and the
+reprioritized rows form a further flow of its class. Earlier ones cannot change their flow, because their bundles exist:
+
+| Option | Verdict |
+|---|---|
+| Only the source relabels, and only what it has never sent | No bundle ever has two labels. But data on a relay stays as it is, and so does all data of a source that has restarted, which cannot tell what it has sent. |
+| Every node relabels a bundle whenever it routes it | Chosen. A priority is part of the header that keys a holding, so a receiver looks for its copy under all three. Reservations that were planned for the old priority are removed; one could hold an expedited product until a later pass. |
+
+The audit takes such a flow's priorities from the ledger, as it does for clients, and compares them with the rules. Its
+first version passed a node that ignored the rule, because a bundle that just keeps waiting has no record; it now
+checks the block that first carries it. A stored product is not dropped: no copy leaves a disk without an expiry report.
 
 ## Ranking
 
@@ -65,7 +74,22 @@ Both plans are Mars relay weeks; the rule was chosen on the first.
 |---|---|---|---|---|
 | Alone | 36% | 52% | 34% | 76% |
 | Plus both options' variances over the sample count | 94% | 88% | | |
-| Plus the smaller squared range over the sample count (chosen) | 97% | 95% | 88% | 94% |
+| Plus the smaller squared range over the sample count | 97% | 95% | 88% | 94% |
+
+That rule was fitted to its plan. On 19 random networks of other shapes, with five random options and 80 samples each, it
+covered the mean costs in 47% of the sets of 5. Most failures were intervals of width 0, from samples that all lacked a
+rare loss. No interval from such samples can be right, and the cost's own bounds give one wider than any difference. The
+table has the share of sets in which every stated interval covers: the mean over the plans, and the worst plan.
+
+| The further pair differs by | Cost, 5 samples | 20 samples | Latency, 5 samples | 20 samples |
+|---|---|---|---|---|
+| The smaller range of the two options | 47%, 6% | 71%, 21% | 80%, 13% | 91%, 41% |
+| The larger range; no interval if both are 0 | 99%, 85% | 99%, 85% | 91%, 35% | 95%, 56% |
+| The range of all options' values; likewise (chosen) | 99.7%, 97% | 100%, 99% | 99.5%, 88% | 98%, 66% |
+| The largest value; no interval if no option varies | 99.7%, 97% | 100%, 100% | 100%, 100% | 100%, 100% |
+
+The last makes every latency uncertain by 16% at 20 samples. HELDOUT The ranking keeps the first rule: it claims only a sign,
+and ranked no costs wrongly in any of these sets, while the chosen interval never excludes 0 with 5 samples.
 
 ## Logs, chained commands and large tables
 
@@ -93,8 +117,8 @@ CPU seconds per trial of the Halcyon week, compiled, on a loaded machine, single
 | Two of three orbiters lose their stations for two days | 0.13 | 3.3 | 21 |
 
 100 trials are four rounds on 32 cores, so the replay binds: about 29 s at 7 s each. An option that
-congests the network costs three times as much, in the planner and the replay. Only forking at the
-branch can go below that.
+congests the network costs three times as much, in the planner and the replay. [Forking](timeline.md) at the
+branch goes below that.
 
 After the trials, the 678,000 products of 100 samples took 7.7 s to evaluate and write on one core. Costs
 from the missed rows alone, and threads over samples and files, made that 2.9 to 3.9 s at a load average of 45.

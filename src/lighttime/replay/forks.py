@@ -101,14 +101,14 @@ class SharedPast:
                     ):
                         break
                 del driver
-        except (PluginStateError, OSError):
+        except (PluginStateError, OSError, MemoryError):
             failure_path.touch()
         gc.collect()  # nodes are reference cycles
 
     def _save_interval(
         self, driver: Driver, step_ends: list[int], end: int, end_time: float
     ) -> bool:
-        """Run until plan time `end`. Return False if the limits are reached first."""
+        """Run until plan time `end`. Return False at the monotonic `end_time`."""
         directory, start = self.directory / "partial", _read_clocks(driver)
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir()
@@ -119,7 +119,9 @@ class SharedPast:
                 write_rows(directory, step_end, driver.take_ledger_rows())
                 self.on_progress(step_end)
                 drain_time = time.monotonic()
-                if drain_time > end_time or exceeds_memory(driver, self.limits.memory_bytes):
+                if exceeds_memory(driver, self.limits.memory_bytes):
+                    raise MemoryError
+                if drain_time > end_time:
                     return False
         driver.run_until(end)
         write_rows(directory, end, driver.save_nodes(directory))

@@ -30,7 +30,7 @@ from lighttime.replay import worker
 from lighttime.replay.local_workers import LocalWorkers
 from lighttime.replay.log import TrialLog
 from lighttime.replay.outcome import Outcome
-from lighttime.replay.pools import PoolAllocator, Reservation, WorkerPool
+from lighttime.replay.pools import CoreRequest, PoolAllocator, Reservation, WorkerPool
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.simulation import MAX_TIMEOUT, ReplayLimits, TrialResult, probe_replay
 from lighttime.replay.trial_cost import TrialCost
@@ -385,21 +385,21 @@ class TrialRunner:
             if reservation := self._allocator.reserve_worker(trial.load, request):
                 limits = ReplayLimits(
                     *(seconds, reservation.memory_bytes, max_burst_count, reservation.core_count),
-                    self._count_past_jobs(key, reservation),
+                    self._count_past_jobs(key, reservation, request),
                 )
                 future = reservation.pool.submit_trial(self._pending.pop(key), limits)
                 self._running[future] = _RunningTrial(key, trial, reservation, time.monotonic())
             else:
                 max_load = trial.load
 
-    def _count_past_jobs(self, key: str, reservation: Reservation) -> int:
+    def _count_past_jobs(self, key: str, reservation: Reservation, request: CoreRequest) -> int:
         """Return `ReplayLimits.past_job_count`: the cores of the trials that await the past."""
         past_key, pool = self._past_keys[key], reservation.pool
         if not past_key or self._cost.cpu_seconds < MIN_FORKED_SECONDS:
             return 0
         if self._past_user_counts[past_key] < 2:
             return 0
-        if reservation.core_count == 1:
+        if not pool.has_shards or request.max_count == 1:
             return 1
         waiting_keys = self._get_running_keys() | self._pending.keys()
         user_count = sum(self._past_keys[other] == past_key for other in waiting_keys)
