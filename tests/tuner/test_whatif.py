@@ -9,6 +9,8 @@ import polars as pl
 import pytest
 
 import lighttime
+from lighttime.analysis.backlog import find_backlog
+from lighttime.analysis.finished_run import FinishedRun
 from lighttime.plan.errors import InputError
 from lighttime.replay.paired import (
     Measures,
@@ -267,3 +269,13 @@ def test_example_notebook_runs(tmp_path, capsys):
     source = source.replace("mkdtemp()", f"mkdtemp(dir={str(tmp_path)!r})")
     exec(source.replace("seed_count=30", "seed_count=2"), {})
     assert capsys.readouterr().out.endswith("True True\n")
+
+
+def test_stored_product_has_its_new_priority_in_the_table_and_in_a_later_backlog(tmp_path):
+    option = {"name": "urgent", "products": [{"name": "image-7", "priority": "expedited"}]}
+    result = compare_inline(build_rover_scenario(), [option], tmp_path, at="110 min", seed_count=1)
+    assert result.products.filter(priority="expedited")["name"].to_list() == ["image-7"]
+    run = lighttime.run_scenario(tmp_path / "options/urgent", tmp_path / "run", in_process=True)
+    rows = find_backlog(FinishedRun(tmp_path / "run"), 115 * 60 * 10**9).rows
+    assert run.summary.has_passed and len(rows) == 6
+    assert rows.filter(priority="expedited")["name"].to_list() == ["image-7"]

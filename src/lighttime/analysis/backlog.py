@@ -24,6 +24,7 @@ from lighttime.plan.submissions import attach_submissions
 from lighttime.protocol.custody.budget import MAX_HEADROOM_DIVISOR, RESERVE_DIVISOR
 from lighttime.scenario.backlog import measure_charges, measure_largest_charges
 from lighttime.scenario.backlog_table import tabulate_backlog
+from lighttime.scenario.timeline import Timeline
 
 _SUBMISSION_KEY: Final = ("stream", "sequence")
 
@@ -53,6 +54,11 @@ def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
         is_handed_over=(items.outcome == Outcome.HELD.value)
         & (items.cause == Cause.HANDED_OVER.value),
     )
+    for stream, first, end, priority in Timeline(run.run_config).get_stage(time).priority_changes:
+        is_changed = (pl.col("stream") == stream) & pl.col("sequence").is_between(first, end - 1)
+        frame = frame.with_columns(
+            priority=pl.when(is_changed).then(priority).otherwise("priority")
+        )
     backlog_streams = [index for index, flow in enumerate(run.plan.flows) if flow.is_backlog]
     green_sizes = {index: flow.green_size for index, flow in enumerate(run.plan.flows)}
     green_size = pl.col("stream").replace_strict(green_sizes, default=0, return_dtype=pl.Int64)
@@ -242,7 +248,7 @@ def _build_backlog_flow(run: FinishedRun, parts: pl.DataFrame, time: int) -> Flo
         lifetimes=lifetimes,
         part_groups=part_groups,
     )
-    flow = structs.replace(flow, green_size=parts["green_size"][0])
+    flow = structs.replace(flow, green_size=parts["green_size"][0], priority=parts["priority"][0])
     return convert_to_backlog(attach_submissions(flow, rows), parts["node"][0])
 
 
@@ -265,7 +271,7 @@ def find_backlog(run: FinishedRun, time: int) -> Backlog:
         how="diagonal_relaxed",
     ).with_columns(is_report=is_expired)
     stored = _omit_excess_rows(run, parts).sort("node", "stream", "created", "sequence")
-    groups = stored.partition_by("node", "stream", "green_size")
+    groups = stored.partition_by("node", "stream", "green_size", "priority")
     flows = [_build_backlog_flow(run, group, time) for group in groups]
     rows = tabulate_backlog(replace(run.plan, end=run.plan.end - time), flows)
     split_count = parts.filter(pl.col("part_group") > 0)["part_group"].n_unique()
