@@ -299,10 +299,10 @@ def _check_changed_flows(shard: Shard, first_bursts: Table) -> None:
         for records in (shard.records[schema.QUEUE], shard.records[schema.FORWARD])
     )
     burst = join_table(first_bursts, incarnation=forwarded.incarnation, session=forwarded.session)
-    forwarded.set_columns(
-        priority=burst.priority, is_routed=(forwarded.attempt == 0).astype(np.int64)
-    )
-    # A refused or evicted bundle can be queued without a routing decision.
+    # A refused or evicted bundle can be queued and sent without a routing decision.
+    is_remote = forwarded.node != shard.flows.find_endpoints(forwarded.stream)[1]
+    is_routed = is_remote & (forwarded.attempt == 0)
+    forwarded.set_columns(priority=burst.priority, is_routed=is_routed.astype(np.int64))
     reasons = schema.HELD_NEIGHBOR_FULL, schema.QUEUED_EXCHANGE
     queued.set_columns(is_routed=(~np.isin(queued.reason & _REASON_MASK, reasons)).astype(np.int64))
     names = ("node", "time", "stream", "first", "count", "priority", "is_routed")
