@@ -18,6 +18,8 @@ if TYPE_CHECKING:
     from lighttime.scenario.in_memory import build_scenario as build_scenario
     from lighttime.scenario.in_memory import save_scenario as save_scenario
     from lighttime.scenario.loader import load_scenario as load_scenario
+    from lighttime.tuner.calibration.execution import calibrate_scenario as calibrate_scenario
+    from lighttime.tuner.calibration.result import CalibrationOptions as CalibrationOptions
     from lighttime.tuner.passes.execution import plan_passes as plan_passes
     from lighttime.tuner.passes.result import PassesOptions as PassesOptions
     from lighttime.tuner.result import TuningOptions as TuningOptions
@@ -28,6 +30,7 @@ if TYPE_CHECKING:
     from lighttime.tuner.whatif.result import WhatIfOptions as WhatIfOptions
 else:
     _MODULES = {
+        "CalibrationOptions": "tuner.calibration.result",
         "InputError": "plan.errors",
         "PassesOptions": "tuner.passes.result",
         "Run": "api",
@@ -37,6 +40,7 @@ else:
         "WhatIfOptions": "tuner.whatif.result",
         "apply_changes": "scenario.in_memory",
         "build_scenario": "scenario.in_memory",
+        "calibrate_scenario": "tuner.calibration.execution",
         "compare_options": "tuner.whatif.execution",
         "load_scenario": "scenario.loader",
         "open_run": "api",

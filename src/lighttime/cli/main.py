@@ -37,6 +37,7 @@ COMMANDS: Final = {
     "report": "Write a run's HTML report.",
     "explain": "Show the history of one bundle.",
     "compare": "Compare the results of several runs.",
+    "calibrate": "Compare a log of flown passes with the plan, and fit an error model.",
     "tune": "Derive timers, lifetimes and storage budgets for a scenario.",
     "sweep": "Replay seeds, settings and loads in parallel; find the traffic margin.",
     "whatif": "Compare options from a plan time on: passes, faults, settings and products.",

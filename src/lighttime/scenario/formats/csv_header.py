@@ -104,6 +104,8 @@ def get_scale(kind: Kind, unit: str) -> float | None:
             return TIME_UNITS.get(unit.lower()) if unit else SECOND
         case "rate":
             return get_rate_scale(unit)
+        case "size" if re.fullmatch("[kKMGT]bits?", unit):
+            return parse_size(f"1 {unit[0]}B") / 8
         case "size":
             with contextlib.suppress(InputError):
                 return parse_size(f"1 {unit}")

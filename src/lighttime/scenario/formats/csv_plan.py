@@ -44,7 +44,7 @@ _RANGE_TITLE: Final = "((slant)?range|distance)"
 # The title of the quantity {0} at a contact's start, and at its end.
 _AT_START: Final = "(start|aos|initial)?{0}|{0}(at)?(start|aos)"
 _AT_END: Final = "(end|stop|los|final){0}|{0}(at)?(end|stop|los)"
-_FIELDS: Final = {
+CONTACT_FIELDS: Final = {
     "source": Field(rf"(source|src|from|sender|transmitter|tx){_NODE_SUFFIX}", "label"),
     "destination": Field(rf"(destination|dest|dst|to|receiver|rx|target){_NODE_SUFFIX}", "label"),
     "start": Field(r"(contact)?(start|begin|aos)(time)?", "time"),
@@ -69,11 +69,11 @@ _DIRECTIONAL_RATE_TITLE: Final = re.compile(
 
 def _find_contact_header(path: str, text: str) -> Header:
     """Find the header below any title rows. A file without one must have the CCSDS columns."""
-    header = find_header(path, text, _FIELDS, min_title_count=4)
+    header = find_header(path, text, CONTACT_FIELDS, min_title_count=4)
     if header is None:
         if re.match(r"([^,\n]+,){2}( *-?[\d.]+ *,){4}[^,\n]+(,[^,\n]*)?(\n|$)", text):
-            return build_header(path, 0, ",", list(CCSDS_HEADER), _FIELDS)
-        header = find_header(path, text, _FIELDS, min_title_count=2)
+            return build_header(path, 0, ",", list(CCSDS_HEADER), CONTACT_FIELDS)
+        header = find_header(path, text, CONTACT_FIELDS, min_title_count=2)
     if header is None:
         raise InputError(
             f"{path}:1: no header row such as {','.join(CCSDS_HEADER[:7])}; "
@@ -86,7 +86,7 @@ def _find_contact_header(path: str, text: str) -> Header:
     if not any(titles[7:]):
         titles = [*titles[:7], CCSDS_HEADER[7], *titles[8:]]
         header = replace(
-            build_header(path, header.line, header.separator, titles, _FIELDS),
+            build_header(path, header.line, header.separator, titles, CONTACT_FIELDS),
             zone_statement=header.zone_statement,
             reference_statements=header.reference_statements,
         )
@@ -160,7 +160,7 @@ def _parse_end_delays(table: CsvTable, delay: IntArray) -> IntArray | None:
 
 def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     header = assign_other_columns(
-        path, text, _find_contact_header(path, text), _FIELDS, CONTACT_STATUSES
+        path, text, _find_contact_header(path, text), CONTACT_FIELDS, CONTACT_STATUSES
     )
     columns = header.columns
     has_range = "range" in columns and "delay" not in columns

@@ -1,0 +1,1 @@
+"""`lighttime calibrate`: an error model from a log of flown passes."""
