@@ -11,11 +11,17 @@ from random import Random
 import numpy as np
 from msgspec import structs
 
-from lighttime.plan.constants import SECOND, UNLIMITED
+from lighttime.plan.constants import MILLISECOND, SECOND, UNLIMITED
 from lighttime.plan.fragments import compute_charge
 from lighttime.plan.model import Flow, Policy
 from lighttime.plan.settings_file import load_settings
+from lighttime.scenario.conditions import ErrorModel, LinkModel, OutageModel
+from lighttime.scenario.contact_list import build_actual_table, list_table_contacts
+from lighttime.scenario.damage import sample_actual_contacts
+from lighttime.scenario.intervals import splice_contacts
+from lighttime.scenario.linear_delays import divide_linear_delays
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.usable_time import reduce_to_usable_time
 from tests.support.scenarios import make_fault, make_flow, make_scenario
 
 FAULT_PHASE_END = 4000
@@ -224,6 +230,42 @@ def generate_listed_case(seed: int) -> FaultCase:
         "settings": [*parameters["settings"], "routing.algorithm=balanced"],
     }
     return replace(case, scenario=make_scenario(**parameters), parameters=parameters)
+
+
+def add_link_models(case: FaultCase) -> FaultCase:
+    """Give the fault phase linear delays, and the outages and rates of an error model.
+
+    A case without a recovery phase also gets antennas, which could otherwise cut off a node.
+    """
+    scenario, plan = case.scenario, case.scenario.plan
+    random = Random(f"link models {scenario.seed}")
+    contacts = list_table_contacts(plan, plan.contacts)
+    steps = np.maximum(MILLISECOND, contacts.delay // 10_000)
+    changes = np.array([random.choice([-20, -3, 0, 3]) for _ in steps]) * steps
+    limits = (contacts.end - contacts.start) // 4 * (contacts.end <= FAULT_PHASE_END * SECOND)
+    end_delay = (contacts.delay + changes.clip(-limits, limits)).clip(0)
+    contacts = divide_linear_delays(replace(contacts, end_delay=end_delay))
+    antennas = [None] if case.has_recovery_phase else [None, 1, {PRIMARY_TYPE: 1, "*": 1}]
+    nodes = [
+        structs.replace(
+            node, antennas=count, receivers_per_antenna=random.choice([1, 2]) if count else 1
+        )
+        for node in plan.nodes
+        for count in [random.choice(antennas)]
+    ]
+    plan = replace(
+        plan, nodes=nodes, contacts=build_actual_table(plan, contacts), has_linear_delays=True
+    )
+    scenario = reduce_to_usable_time(replace(scenario, plan=plan))
+    rule = LinkModel(
+        link_type=PRIMARY_TYPE, lost=0.1, rate_factor=random.choice([0.5, 1.3]), rate_spread=0.2
+    )
+    timing = {"mean_interval": 1500 * SECOND, "duration": SECOND, "max_duration": 300 * SECOND}
+    model = ErrorModel(links=[rule], outages=[OutageModel(site=random.choice("*ab"), **timing)])
+    drawn = sample_actual_contacts(scenario.plan, model, scenario.seed)
+    times = np.full(len(plan.link_source), FAULT_PHASE_END * SECOND)
+    actual = splice_contacts(drawn, scenario.plan.contacts, times)
+    return replace(case, scenario=replace(scenario, actual=actual))
 
 
 def _draw_deadlines(random: Random, flow: Flow, period: int) -> Flow:

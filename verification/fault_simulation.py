@@ -34,6 +34,7 @@ from verification.fault_scenarios import (
     FAULT_PHASE_END,
     FaultCase,
     add_deadlines,
+    add_link_models,
     generate_case,
     generate_listed_case,
 )
@@ -195,6 +196,7 @@ def check_seed(
     is_listed: bool = False,
     is_distant: bool = False,
     has_deadlines: bool = False,
+    has_link_models: bool = False,
     is_verbose: bool = False,
 ) -> SeedResult:
     """Run the scenario of `seed`. An exception or a timeout is returned as a failure."""
@@ -204,6 +206,7 @@ def check_seed(
         case = generate_congested_case(seed)
     else:
         case = generate_listed_case(seed) if is_listed else generate_case(seed)
+    case = add_link_models(case) if has_link_models else case
     case = replace(add_deadlines(case) if has_deadlines else case, has_clients=has_clients)
     min_backlog_count = 1 if has_clients else backlog_table.MIN_BACKLOG_COUNT
     if is_verbose:
@@ -235,6 +238,9 @@ def main() -> int:
         "--distant", action="store_true", help="like --congested, with long delays and short passes"
     )
     parser.add_argument("--deadlines", action="store_true", help="give most flows deadlines")
+    parser.add_argument(
+        "--link-models", action="store_true", help="add linear delays, antennas and drawn outages"
+    )
     options = parser.parse_args()
     run_seed = partial(
         check_seed,
@@ -243,6 +249,7 @@ def main() -> int:
         is_listed=options.listed,
         is_distant=options.distant,
         has_deadlines=options.deadlines,
+        has_link_models=options.link_models,
     )
     if options.seed is not None:
         result = run_seed(options.seed, is_verbose=True)

@@ -1,5 +1,6 @@
 """Efficiency, loss and antennas per link type, shared antennas, and linear delays."""
 
+import json
 from dataclasses import replace
 
 import numpy as np
@@ -11,9 +12,12 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.ledger import schema
 from lighttime.links.channel import DatagramChannel
 from lighttime.plan.constants import MILLISECOND, SECOND
+from lighttime.scenario.contact_list import list_table_contacts
+from lighttime.scenario.formats.hdtn import format_hdtn
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.export.ion_contacts import list_ion_contacts
+from lighttime.tuner.export.restrictions import restrict_scenario
 from tests.support.records import RecordedRun
 
 
@@ -177,6 +181,18 @@ def test_linear_delays_survive_saving_and_export_as_whole_contacts(tmp_path):
     contacts = [item for item in list_ion_contacts(plan) if item.source == "1"]
     assert [(item.delay // SECOND, item.rate) for item in contacts] == [(600, 5e5), (599, 5e5)]
     assert (contacts[0].end, contacts[1].end) == (contacts[1].start, 2000 * SECOND)
+
+
+def test_exports_keep_the_larger_of_two_parallel_contacts_whole():
+    rows = [make_row("a", "b", 0, 900, delay=0.01, end_delay=0.1)]
+    rows += [make_row("a", "b", 100, 400, "uhf", "500 kbit/s", 0.01)]
+    scenario = build_scenario(rows)
+    assert list_passes(restrict_scenario(scenario, True)) == [("a->b (x)", 0, 900)]
+    plan = scenario.plan
+    (contact,) = json.loads(format_hdtn(list_table_contacts(plan, plan.contacts), plan.nodes)[0])[
+        "contacts"
+    ]
+    assert (contact["startTime"], contact["endTime"], contact["rateBitsPerSec"]) == (0, 900, 10**6)
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,7 @@ from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from tests.scenario.test_branches import select_past
 from tests.scenario.test_link_types import make_row
 from tests.support.telecom_scenarios import make_telecom_scenario
+from verification.fault_simulation import check_seed
 
 END = 100_000
 NODES = [{"name": "probe"}, {"name": "earth"}, {"name": "s3"}]
@@ -185,6 +186,11 @@ def check_random_scenario(seed, directory):
     assert select_past(branch, branch_ledgers, at * SECOND) == expected
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(10))
+def test_fault_simulation_with_link_models(seed):
+    assert check_seed(seed, has_link_models=True).failures == []
+
+
+@pytest.mark.parametrize("seed", [*range(8), 686])  # 686 branches within a segment of a slow pass
 def test_random_scenarios_pass_the_audit_and_survive_saving(seed, tmp_path):
     check_random_scenario(seed, tmp_path)

@@ -15,9 +15,8 @@ from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.conditions import LinkModel
 from lighttime.scenario.damage import (
     apply_fault,
+    bound_rates,
     sample_actual_contacts,
-    scale_rates,
-    tabulate_link_models,
 )
 from lighttime.scenario.intervals import (
     clip_to_windows,
@@ -88,10 +87,8 @@ class SampleModel:
         plan, scenario = self.corrected_plan, self.scenario
         table, tables = plan.contacts, [*self.measured_rates]
         if scenario.error_model.has_rate_factors:
-            values = tabulate_link_models(plan, scenario.error_model)
-            factors = (values["rate_factor"] * (1 + values["rate_spread"]))[table.link]
             tables += filter(None, [self.contacts])  # some samples have measured rates instead
-            table = scale_rates(table, factors)
+            table = bound_rates(plan, table, scenario.error_model, 1)
         if scenario.actual:
             tables.append(self._sample_contacts(self.corrected_sample) or scenario.actual)
         if faults := [fault for fault in scenario.faults if not fault.outage]:

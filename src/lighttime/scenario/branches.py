@@ -21,7 +21,7 @@ from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
 from lighttime.scenario.antennas import find_wired_links
 from lighttime.scenario.change_types import Branch, Change, NewContact
 from lighttime.scenario.contact_list import compute_link_keys
-from lighttime.scenario.damage import apply_fault
+from lighttime.scenario.damage import apply_fault, bound_rates
 from lighttime.scenario.faults import build_fault, find_links, list_affected_links
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import (
@@ -126,6 +126,8 @@ def _compute_link_times(scenario: Scenario, time: int) -> IntArray:
     link_times = np.full(len(scenario.plan.link_source), time)
     tables = [scenario.plan.contacts, *filter(None, [scenario.actual])]
     tables += [apply_fault(tables[0], fault) for fault in scenario.faults if fault.rate]
+    if scenario.error_model.has_rate_factors:
+        tables.append(bound_rates(scenario.plan, tables[0], scenario.error_model, -1))
     size = scenario.settings.ltp.segment_size + MAX_HEADER_SIZE
     for table in tables:
         for row in np.flatnonzero((table.start < time) & (time <= table.end)).tolist():

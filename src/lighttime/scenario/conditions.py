@@ -13,8 +13,10 @@ from lighttime.scenario.run_config import Crash, PlanRevision
 Probability = Annotated[float, Meta(ge=0, le=1, extra={"unit": "probability"})]
 MAX_SEED = (1 << 63) - 1
 MAX_RATE_FACTOR: Final = 100
+MAX_RATE_SPREAD: Final = 0.9
 DAMAGE_KINDS: Final = ("lost", "late", "cut_short", "interrupted")
 RateFactor = Annotated[float, Meta(gt=0, le=MAX_RATE_FACTOR, extra={"unit": "ratio"})]
+RateSpread = Annotated[float, Meta(ge=0, le=MAX_RATE_SPREAD, extra={"unit": "probability"})]
 OutageDuration = Annotated[int, Meta(gt=0, le=3653 * DAY, extra={"unit": "duration"})]
 
 
@@ -52,7 +54,7 @@ class LinkModel(msgspec.Struct, frozen=True):
     min_fraction: Probability | None = None
     max_fraction: Probability | None = None
     rate_factor: RateFactor | None = None  # the mean of the actual rate over the planned one
-    rate_spread: Probability | None = None  # a pass departs from that by up to this fraction
+    rate_spread: RateSpread | None = None  # a pass departs from that by up to this fraction
 
 
 class OutageModel(msgspec.Struct, frozen=True, kw_only=True):

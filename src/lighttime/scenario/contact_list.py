@@ -213,4 +213,5 @@ def list_table_contacts(plan: Plan, table: ContactTable) -> ContactList:
         plan.link_type[table.link],
         np.zeros_like(table.start),
         acquisition_time=table.acquisition_time,
+        has_linear_delays=plan.has_linear_delays,
     ).select_rows(np.argsort(table.start, kind="stable"))

@@ -62,7 +62,6 @@ def load_planned_contacts(
     losses = ["all of the scenario except its planned contacts, which are in transmit times"]
     if plan.type_properties:
         losses.append("[link_types]: the rates exclude framing and coding, so use no `efficiency`")
-    contacts = replace(contacts, has_linear_delays=plan.has_linear_delays)
     return replace(contacts, epoch=epoch, warnings=scenario.warnings, losses=losses), plan.nodes
 
 

@@ -55,8 +55,16 @@ def tabulate_link_models(plan: Plan, model: ErrorModel) -> dict[str, FloatArray]
     return values
 
 
-def scale_rates(table: ContactTable, factors: FloatArray) -> ContactTable:
+def _scale_rates(table: ContactTable, factors: FloatArray) -> ContactTable:
     return replace(table, rate=np.rint(table.rate * factors).clip(1, MAX_RATE).astype(np.int64))
+
+
+def bound_rates(plan: Plan, table: ContactTable, model: ErrorModel, sign: int) -> ContactTable:
+    """Return `table` with the least rates that `model` draws if `sign` is -1, or the greatest."""
+    values = tabulate_link_models(plan, model)
+    return _scale_rates(
+        table, (values["rate_factor"] * (1 + sign * values["rate_spread"]))[table.link]
+    )
 
 
 def draw_rates(
@@ -72,7 +80,7 @@ def draw_rates(
     )
     deviations[passes.end - passes.start >= plan.permanent_duration] = 0
     table, rows = clip_to_windows(table, passes.offsets, passes.start, passes.end)
-    return scale_rates(table, (values["rate_factor"][links] * (1 + deviations))[rows])
+    return _scale_rates(table, (values["rate_factor"][links] * (1 + deviations))[rows])
 
 
 def draw_damage(plan: Plan, passes: ContactTable, model: ErrorModel, seed: int) -> ContactTable:

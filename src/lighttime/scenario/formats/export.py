@@ -29,12 +29,37 @@ def _round_windows(contacts: ContactList, losses: list[str]) -> ContactList:
     return replace(contacts, start=start, end=end).select_rows(start < end)
 
 
+def _merge_rows(contacts: ContactList, *columns: IntArray) -> tuple[ContactList, IntArray]:
+    """Merge the adjacent rows of a link with equal `columns`. Also return each row's first row."""
+    rows, keys = contacts.link_order
+    is_first = np.ones(len(rows), np.bool_)
+    is_first[1:] = contacts.start[rows[1:]] != contacts.end[rows[:-1]]
+    for column in keys, *(item[rows] for item in columns):
+        is_first[1:] |= column[1:] != column[:-1]
+    end, first_rows = contacts.end.copy(), np.full(len(contacts.end), -1)
+    end[rows[is_first]] = contacts.end[rows[np.roll(is_first, -1)]]
+    first_rows[rows] = rows[is_first][is_first.cumsum() - 1]
+    return replace(contacts, end=end).select_rows(np.sort(rows[is_first])), first_rows
+
+
+def merge_adjacent_contacts(contacts: ContactList) -> ContactList:
+    """Merge the adjacent rows of a link that have equal rates and delays.
+
+    ION abandons a route search after 250 ms, and each row multiplies the routes that it tries.
+    """
+    return _merge_rows(contacts, contacts.rate, contacts.delay)[0]
+
+
 def _merge_link_types(contacts: ContactList) -> ContactList:
     return replace(contacts, link_types=[DEFAULT_LINK_TYPE], link_type=0 * contacts.link_type)
 
 
 def find_dominant_rows(contacts: ContactList) -> IntArray:
     """Return the rows that remain if, of two overlapping ones of a hop, the larger is kept."""
+    if contacts.has_linear_delays:  # the steps of a contact stay together
+        merged, first_rows = _merge_rows(replace(contacts, has_linear_delays=False), contacts.rate)
+        kept_rows = np.unique(first_rows[first_rows >= 0])[find_dominant_rows(merged)]
+        return np.flatnonzero(np.isin(first_rows, kept_rows))
     contacts, rows = _merge_link_types(contacts), np.arange(len(contacts.start))
     volume = (contacts.end - contacts.start) * contacts.rate.astype(np.float64)
     while overlaps := find_overlaps(contacts.select_rows(rows)):
@@ -65,7 +90,10 @@ def reduce_contacts(contacts: ContactList, delay_step: int, losses: list[str]) -
             f"delay precision: {count} delays are rounded to {format_duration(delay_step)}, "
             f"by up to {largest_error}"
         )
-    return _remove_link_types(_round_windows(replace(contacts, delay=delay), losses), losses)
+    contacts = replace(contacts, delay=delay)
+    if contacts.has_linear_delays:
+        contacts = _merge_rows(contacts, contacts.rate, delay, contacts.loss.view(np.int64))[0]
+    return _remove_link_types(_round_windows(contacts, losses), losses)
 
 
 def reduce_for_flight_software(

@@ -1,4 +1,4 @@
-"""Logs of flown passes as CSV: a link, a start, an end and a volume per row."""
+"""Logs of flown passes as CSV or a workbook: a link, a start, an end and a volume per row."""
 
 from dataclasses import replace
 from pathlib import Path
@@ -8,7 +8,7 @@ import numpy as np
 import polars as pl
 
 from lighttime.plan.constants import NEVER
-from lighttime.plan.document import raise_problems, read_text
+from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE, ContactList
@@ -19,6 +19,7 @@ from lighttime.scenario.formats.csv_status import CONTACT_STATUSES, Status, Stat
 from lighttime.scenario.formats.csv_table import CsvTable
 from lighttime.scenario.formats.csv_times import TimeParser
 from lighttime.scenario.formats.times import anchor_times
+from lighttime.scenario.formats.workbook import read_table_text
 
 _SHARED_MEANINGS: Final = ("source", "destination", "start", "end", "duration", "link_type")
 _FIELDS: Final = {
@@ -81,7 +82,7 @@ def _parse_volumes(table: CsvTable) -> IntArray:
 
 def read_pass_log(path: Path) -> tuple[ContactList, IntArray]:
     """Return the rows, with placeholders for rates and delays, and the bytes of each line."""
-    name, text = str(path), read_text(path).replace("\N{NO-BREAK SPACE}", " ")
+    name, text = str(path), read_table_text(path).replace("\N{NO-BREAK SPACE}", " ")
     header = _find_log_header(name, text)
     table = CsvTable(name, text, header, {"link_type": DEFAULT_LINK_TYPE}, _STATUSES)
     if {"source", "destination"} <= header.columns.keys():

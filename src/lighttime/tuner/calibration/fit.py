@@ -9,7 +9,13 @@ from msgspec import structs
 
 from lighttime.plan.constants import DAY, MILLISECOND, SECOND
 from lighttime.plan.model import IntArray
-from lighttime.scenario.conditions import DAMAGE_KINDS, ErrorModel, LinkModel, OutageModel
+from lighttime.scenario.conditions import (
+    DAMAGE_KINDS,
+    MAX_RATE_SPREAD,
+    ErrorModel,
+    LinkModel,
+    OutageModel,
+)
 from lighttime.scenario.intervals import clip_to_windows, find_passes, select_rows
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.tracks import find_tracks
@@ -151,7 +157,7 @@ class LinkFitter:
             round(comparison.predicted_sizes[indexes].sum()),
             round(comparison.actual_sizes[indexes].sum()),
             rate_factor,
-            min(1, round(rate_spread, _DIGIT_COUNT)),
+            min(MAX_RATE_SPREAD, round(rate_spread, _DIGIT_COUNT)),
             failures,
             self._fit_outages(link, indexes[self._planned.is_permanent[indexes]]),
         )

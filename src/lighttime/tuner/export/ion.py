@@ -12,14 +12,13 @@ from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR, get_base_bundle_si
 from lighttime.plan.model import Flow, Plan
 from lighttime.plan.settings import Settings
 from lighttime.scenario.contact_list import Contact, list_table_contacts
-from lighttime.scenario.formats.export import reduce_for_flight_software
+from lighttime.scenario.formats.export import merge_adjacent_contacts, reduce_for_flight_software
 from lighttime.scenario.formats.ion import format_ion
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.export.ion_contacts import (
     format_closures,
     list_closures,
     list_ion_contacts,
-    merge_adjacent_contacts,
 )
 from lighttime.tuner.export.ion_lifetimes import format_lifetimes
 from lighttime.tuner.export.model import (

@@ -10,7 +10,6 @@ if another neighbor could take the bundle.
 """
 
 import math
-from dataclasses import replace
 from itertools import groupby, zip_longest
 from typing import Final, NamedTuple
 
@@ -19,8 +18,8 @@ import numpy as np
 from lighttime.plan.constants import SECOND
 from lighttime.plan.cursor import compute_volume
 from lighttime.plan.model import ContactTable, Plan
-from lighttime.scenario.contact_list import Contact, ContactList, list_table_contacts
-from lighttime.scenario.formats.export import reduce_for_flight_software
+from lighttime.scenario.contact_list import Contact, list_table_contacts
+from lighttime.scenario.formats.export import merge_adjacent_contacts, reduce_for_flight_software
 from lighttime.scenario.formats.ion import split_contacts
 from lighttime.scenario.intervals import remove_windows
 from lighttime.tuner.export.bundles import BundleMix
@@ -37,21 +36,6 @@ class Closure(NamedTuple):
     time: int
     contact: Contact
     byte_rate: int  # differs from the next contact's, because only a rate change wakes `bpclm`
-
-
-def merge_adjacent_contacts(contacts: ContactList) -> ContactList:
-    """Merge the adjacent rows of a link that have equal rates and delays.
-
-    ION abandons a route search after 250 ms, and each row multiplies the routes that it tries.
-    """
-    rows, keys = contacts.link_order
-    is_first = np.ones(len(rows), np.bool_)
-    is_first[1:] = contacts.start[rows[1:]] != contacts.end[rows[:-1]]
-    for column in keys, contacts.rate[rows], contacts.delay[rows]:
-        is_first[1:] |= column[1:] != column[:-1]
-    end = contacts.end.copy()
-    end[rows[is_first]] = contacts.end[rows[np.roll(is_first, -1)]]
-    return replace(contacts, end=end).select_rows(np.sort(rows[is_first]))
 
 
 def list_ion_contacts(plan: Plan) -> list[Contact]:
