@@ -43,9 +43,9 @@ _CCSDS_LETTERS: Final = re.sub(r"[\W_]", "", "".join(CCSDS_HEADER[:7]))
 _NODE_SUFFIX: Final = "(node|object)?(label|name|id)?"
 _DELAY_TITLE: Final = "((oneway|propagation)?(delay|lighttime)|owlt|latency)"
 _RANGE_TITLE: Final = "((slant)?range|distance)"
-# The title of the quantity {0} at a contact's start, and at its end.
-_AT_START: Final = "(start|aos|initial)?{0}|{0}(at)?(start|aos)"
-_AT_END: Final = "(end|stop|los|final){0}|{0}(at)?(end|stop|los)"
+# The title of the quantity {0} at a contact's start, and at its end. An "AOS delay" is a lateness.
+_AT_START: Final = "(start|aos(?!delay)|initial)?{0}|{0}(at)?(start|aos)"
+_AT_END: Final = "(end|stop|los(?!delay)|final){0}|{0}(at)?(end|stop|los)"
 CONTACT_FIELDS: Final = {
     "source": Field(rf"(source|src|from|sender|transmitter|tx){_NODE_SUFFIX}", "label"),
     "destination": Field(rf"(destination|dest|dst|to|receiver|rx|target){_NODE_SUFFIX}", "label"),
