@@ -149,7 +149,7 @@ def compare_passes(scenario: Scenario, log: PassLog, skip_unlisted: bool) -> Pas
                 indexes[~is_inlier],
                 1 - ratios[~is_inlier] / ratios[is_inlier].mean(),
             )
-            lost_times[outliers] += shares * (planned.usable_times - lost_times)[outliers]
+            lost_times[outliers] += shares * (planned.usable_times[outliers] - lost_times[outliers])
             kinds[outliers[kinds[outliers] == INTACT]] = INTERRUPTED
             ratios = ratios[is_inlier]
             blind_spots[link] = _measure_blind_spot(ratios, min_ratio, scenario.error_model)
