@@ -20,6 +20,7 @@ from lighttime import (
 from lighttime.cli.main import main
 from lighttime.plan.constants import SECOND
 from lighttime.scenario.conditions import ErrorModel, LinkModel
+from lighttime.scenario.intervals import clip_to_windows, find_passes
 from lighttime.scenario.resolve import resolve_contacts
 from lighttime.tuner.learning.estimators import estimate_frequency, estimate_probability
 from lighttime.tuner.learning.planned_passes import compute_volumes
@@ -129,25 +130,28 @@ def test_invalid_log_is_refused(tmp_path, old, new, message):
 
 def check_uniform_share(seed, directory):
     scenario = make_telecom_scenario(Random(seed), directory)
-    plan, table = scenario.plan, scenario.plan.contacts
+    plan, steps = scenario.plan, scenario.plan.contacts
+    table = find_passes(steps)
+    indexes = clip_to_windows(steps, table.offsets, table.start, table.end)[1]
+    end_delays = steps.delay[indexes.searchsorted(np.arange(len(table.start)), "right") - 1]
+    is_received = np.isin(plan.link_destination[table.link], scenario.time_reference)
     rows = pl.DataFrame(
         {
             "source": [plan.nodes[node].name for node in plan.link_source[table.link]],
             "destination": [plan.nodes[node].name for node in plan.link_destination[table.link]],
             "band": [plan.link_types[index] for index in plan.link_type[table.link]],
-            "start (s)": (table.start + scenario.start) / SECOND,
-            "end (s)": (table.end + scenario.start) / SECOND,
-            "volume (B)": 0.7 * compute_volumes(table),
-            "time reference": "*",
+            "start (s)": (table.start + table.delay * is_received + scenario.start) / SECOND,
+            "end (s)": (table.end + end_delays * is_received + scenario.start) / SECOND,
+            "volume (B)": 0.7 * np.bincount(indexes, compute_volumes(steps)),
         }
-    ).filter(pl.col("volume (B)") > 1)
+    )
     result = calibrate_scenario(replace(scenario, faults=[]), rows, directory / "out")
     assert set(result.passes["outcome"]) == {"intact", "permanent"}
     for item in result.summary.links:
         assert item.rate_factor.value == pytest.approx(0.7, abs=1e-3), item
     calibrated = load_scenario(directory / "out" / "scenario")
     assert calibrated.error_model == result.scenario.error_model
-    assert np.array_equal(calibrated.plan.contacts.rate, table.rate)
+    assert np.array_equal(calibrated.plan.contacts.rate, steps.rate)
     load_scenario(directory / "out" / "pessimistic")
 
 
@@ -160,6 +164,15 @@ def test_rows_that_a_later_start_cuts_keep_their_rate():
     rows = draw_log(replace(build_mission(5), error_model=SLOW), 0)
     summary = calibrate_scenario(build_mission(5, start=14_000), rows).summary
     assert [item.rate_factor.value for item in summary.links] == pytest.approx([0.7] * 6, abs=1e-3)
+
+
+def test_link_that_was_down_throughout_gives_scenarios_that_load(tmp_path):
+    rows = [row | {"volume (B)": 0} for row in draw_log(build_mission(5), 0)]
+    result = calibrate_scenario(build_mission(5), rows, tmp_path)
+    assert set(result.passes["outcome"]) == {"lost", "permanent"}
+    for name in "scenario", "pessimistic":
+        actual = resolve_contacts(load_scenario(tmp_path / name), 1)[1]
+        assert not len(actual.start)
 
 
 def test_intervals_cover_a_known_model():

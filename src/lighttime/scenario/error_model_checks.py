@@ -12,7 +12,7 @@ from lighttime.scenario.damage import tabulate_link_models
 from lighttime.scenario.link_patterns import LinkMatcher, list_patterns, split_link
 from lighttime.scenario.outages import list_outage_groups
 
-_MAX_EVENT_COUNT: Final = 100_000  # expected, per key of `crashes` and per rule of `outages`
+MAX_EVENT_COUNT: Final = 100_000  # expected, per key of `crashes` and per rule of `outages`
 _KEY_PATH: Final = ("error_model",)
 
 
@@ -26,8 +26,8 @@ def read_error_model(document: Document, table: object) -> ErrorModel:
 
 
 def _check_event_count(document: Document, key_path: KeyPath, count: float, noun: str) -> None:
-    if count > _MAX_EVENT_COUNT:
-        message = f"mean_interval gives more than {_MAX_EVENT_COUNT:,} {noun}"
+    if count > MAX_EVENT_COUNT:
+        message = f"mean_interval gives more than {MAX_EVENT_COUNT:,} {noun}"
         document.report_problem((*key_path, "mean_interval"), message)
 
 

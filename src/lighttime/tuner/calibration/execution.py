@@ -140,9 +140,7 @@ def calibrate_scenario(
     link_types = fitter.fit_link_types() if parameters.pool else {}
     summary = CalibrationSummary(scenario.name, CONFIDENCE, links, link_types, warnings)
     scenarios = (
-        _replace_error_model(
-            scenario, build_error_model(scenario.error_model, summary, is_pessimistic=flag)
-        )
+        _replace_error_model(scenario, build_error_model(scenario, summary, is_pessimistic=flag))
         for flag in (False, True)
     )
     directory = None if output_directory is None else Path(output_directory)

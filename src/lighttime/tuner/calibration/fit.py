@@ -16,6 +16,7 @@ from lighttime.scenario.conditions import (
     LinkModel,
     OutageModel,
 )
+from lighttime.scenario.error_model_checks import MAX_EVENT_COUNT
 from lighttime.scenario.intervals import clip_to_windows, find_passes, select_rows
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.tracks import find_tracks
@@ -29,6 +30,7 @@ from lighttime.tuner.learning.planned_passes import INTACT, count_damage_shares
 MIN_RATE_FACTOR: Final = 0.01
 _DIGIT_COUNT: Final = 4
 _MIN_SHARED_FRACTION: Final = 0.9  # of the gaps of two directions that fail together
+_MIN_UPTIME_SHARE: Final = 0.05  # of a link's log; less would give an unbounded rate of outages
 _MAX_EDGE_SHARE: Final = 0.25
 
 
@@ -121,7 +123,7 @@ class LinkFitter:
         durations = (table.end - table.start)[slice(*table.offsets[link : link + 2])] / SECOND
         shares = self._comparison.predicted_sizes[indexes] / planned.volumes[indexes]
         period = float(shares @ planned.usable_times[indexes])
-        uptime = max(period - float(durations.sum()) * SECOND, SECOND) / DAY
+        uptime = max(period - float(durations.sum()) * SECOND, _MIN_UPTIME_SHARE * period) / DAY
         declared = [item.gap_counts[indexes] @ shares / uptime for item in self._background]
         daily_count = estimators.subtract_background(
             estimators.estimate_frequency(len(durations), uptime), np.array(declared or 0.0)
@@ -194,7 +196,9 @@ def _round_duration(seconds: float) -> int:
     return max(MILLISECOND, round(float(f"{seconds:.3g}") * 1000) * MILLISECOND)
 
 
-def _list_outage_rules(links: list[LinkCalibration], is_pessimistic: bool) -> Iterator[OutageModel]:
+def _list_outage_rules(
+    links: list[LinkCalibration], plan_end: int, is_pessimistic: bool
+) -> Iterator[OutageModel]:
     """Directions with the same gaps fail together."""
     outages = {(item.link, item.link_type): item.outages for item in links if item.outages}
     for (link, link_type), item in outages.items():
@@ -202,19 +206,21 @@ def _list_outage_rules(links: list[LinkCalibration], is_pessimistic: bool) -> It
         is_two_way = item.is_two_way
         daily_count = item.daily_count.high if is_pessimistic else item.daily_count.value
         if daily_count and item.max_duration_s and not (is_two_way and reverse < link):
+            min_interval = 2 * (plan_end / SECOND + item.max_duration_s) / MAX_EVENT_COUNT
             yield OutageModel(
                 link=link.replace("->", "<->") if is_two_way else link,
                 link_type=link_type,
-                mean_interval=_round_duration(DAY / SECOND / daily_count),
+                mean_interval=_round_duration(max(min_interval, DAY / SECOND / daily_count)),
                 duration=_round_duration(item.min_duration_s or 0),
                 max_duration=_round_duration(item.max_duration_s),
             )
 
 
 def build_error_model(
-    base: ErrorModel, summary: CalibrationSummary, *, is_pessimistic: bool = False
+    scenario: Scenario, summary: CalibrationSummary, *, is_pessimistic: bool = False
 ) -> ErrorModel:
-    """Return `base` with a further rule for each link type and link of `summary`."""
+    """Return the model of `scenario` with a further rule for each link type and link."""
+    base = scenario.error_model
 
     def build_rule(failures: Failures | None, link: str | None, link_type: str) -> LinkModel:
         if failures is None:
@@ -231,5 +237,8 @@ def build_error_model(
             value = max(MIN_RATE_FACTOR, round(value, _DIGIT_COUNT))
             rule = structs.replace(rule, rate_factor=value, rate_spread=item.rate_spread)
         rules.append(rule)
-    outages = [*base.outages, *_list_outage_rules(summary.links, is_pessimistic)]
+    outages = [
+        *base.outages,
+        *_list_outage_rules(summary.links, scenario.plan.end + scenario.start, is_pessimistic),
+    ]
     return structs.replace(base, links=base.links + rules, outages=outages)
