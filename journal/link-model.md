@@ -50,3 +50,6 @@ already sent.
 50 random scenarios without the new keys have the ledgers of 224d6545. `tests/support/telecom_scenarios.py` combines the keys with backlogs, updates, later starts,
 receive times and branches. One of its first 900 seeds failed the audit: a branch waited for the segment in progress at the planned rate, although a drawn
 rate was slower.
+
+`fault_simulation --link-models` passed 5,399 of 5,400 seeds. Seed 3725 exceeds its 120 CPU seconds uncompiled, with or without the wait: its drawn contacts start a storm of
+fixed timers, with a checkpoint per three segments of 128 B. Compiled, it passes in 42 s, after 1.5 million events.

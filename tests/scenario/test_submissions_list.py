@@ -170,7 +170,7 @@ def test_flow_name_keeps_its_characters(load_list):
         (f"{REQUIRED}\n1,a,b,4.2", ":2: size: '4.2' is not a whole number of bytes"),
         (f'{REQUIRED},name\n1,a,b,4.125,"x"', ":2: size: '4.125' is not a whole number"),
         (f"{REQUIRED}\n1,a,b,4.2 B", ":2: size: '4.2 B' is not a whole number"),
-        (f"units,{REQUIRED}\nMbit,1,a,b,9", ":2: size: '9 Mbit' is not a size"),
+        (f"units,{REQUIRED}\nMb,1,a,b,9", ":2: size: '9 Mb' is not a size"),
         (f"units,{REQUIRED}\nMB,1,a,b,9\n,2,a,b,9", ":3: size: '9' is a bare number"),
         (f"units,{REQUIRED},lifetime\nh,1,a,b,9,1", ":1: the column 'units' is ambiguous"),
         (f"{REQUIRED},lifetime (orbits)\n1,a,b,9,2", ":1: .*unknown unit 'orbits'"),

@@ -48,7 +48,7 @@ COMMANDS: Final = {
 
 
 def format_usage() -> str:
-    commands = "\n".join(f"  {name:<10}{summary}" for name, summary in COMMANDS.items())
+    commands = "\n".join(f"  {name:<11}{summary}" for name, summary in COMMANDS.items())
     return (
         "Usage: lighttime COMMAND [ARGUMENTS]...\n\n"
         "Deep-space network emulator and tuner: BPv7 custody over LTP on a contact plan.\n\n"
