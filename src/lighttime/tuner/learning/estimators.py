@@ -133,7 +133,10 @@ def estimate_failures(
             scale = max(1 - samples.mean(), 1 / pass_count)
             estimates.append(subtract_background(estimate, samples, scale, 1))
         else:
-            estimates.append(subtract_background(estimate, samples * intact_share, clear_share, 1))
+            # They may decide the kind of any other pass too, which gives the lower bound.
+            low = subtract_background(estimate, samples, clear_share, 1).low
+            estimate = subtract_background(estimate, samples * intact_share, clear_share, 1)
+            estimates.append(msgspec.structs.replace(estimate, low=low))
     damaged = estimate_probability(len(damage), pass_count)
     damaged = subtract_background(damaged, shares.sum(axis=1), clear_share, 1)
     fractions = np.array([item.fraction for item in damage if item.kind != "lost"]).clip(0, 1)
