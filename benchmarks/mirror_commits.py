@@ -66,7 +66,7 @@ def run_benchmark(directory: Path) -> None:
     ).start()
     listener = create_listener(("127.0.0.1", 0))
     threading.Thread(target=run_gateway, args=(listener, directory), daemon=True).start()
-    client = MirrorClient(MirrorAddress("mirror", listener.getsockname()), KEY, "benchmark", 0, 0)
+    client = MirrorClient([MirrorAddress("mirror", listener.getsockname())], KEY, "benchmark", 0, 0)
     local = DiskStore(directory / "local")
     identity = ReplicaIdentity("benchmark", 0, "local", 0)
     mirrored = DiskStore(directory / "mirrored", replicator=client, identity=identity)

@@ -189,7 +189,7 @@ def test_store_that_waits_for_its_mirror_is_rewritten(host, tmp_path, monkeypatc
     directory = tmp_path / "disk/store"
     with closing(host.create_store(directory)) as store:
         workload = fill_store(store, tmp_path)
-    client = MirrorClient(host.address, KEY, "run", 0, 1)
+    client = MirrorClient([host.address], KEY, "run", 0, 1)
     attempts = []
 
     def refuse_connection(*arguments):

@@ -364,7 +364,7 @@ def test_mirror_moves_to_another_host(host, tmp_path):
         FileRange("../outside", 0, b"data"),
         FileRange("payload", -1, b"data"),
         FileRange("log-1", 0, b"data"),
-        protocol.Append(Frame(99, 1, True, [], b"")),
+        protocol.Append([Frame(99, 1, True, [], b"")]),
         protocol.EndCopy(),
         "text",
     ],

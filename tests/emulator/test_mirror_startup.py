@@ -23,7 +23,7 @@ def test_retries_and_timeouts_grow_with_the_mirrors_of_a_host(monkeypatch):
         raise ConnectionRefusedError
 
     monkeypatch.setattr(sessions, "open_connection", refuse_connection)
-    mirror = MirrorClient(MirrorAddress("host", ("127.0.0.1", 1), 2500), KEY, "run", 0, 0)
+    mirror = MirrorClient([MirrorAddress("host", ("127.0.0.1", 1), 2500)], KEY, "run", 0, 0)
 
     def record_delay(delay):
         delays.append(delay)

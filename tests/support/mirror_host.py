@@ -70,7 +70,7 @@ class MirrorHost:
         **options,
     ):
         client = MirrorClient(
-            self.address,
+            [self.address],
             KEY,
             "run",
             0,

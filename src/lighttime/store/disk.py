@@ -138,10 +138,11 @@ class DiskStore:
             if self._witness is not None:
                 self._witness.start_recording(self._writer)
             if identity is not None:
-                # The node acts on what it recovers, so that must be on the mirror, and in a
+                # The node acts on what it recovers, so that must be on a mirror, and in a
                 # version that supersedes the unacknowledged frames of all earlier terms.
                 group = self._payloads.take_group()
                 group.incarnations = state.list_incarnations(replica.get_history(), identity.epoch)
+                group.members = state.members
                 self._writer.submit_group(group, wait=True)
                 self._store_identity(identity)
             resources.callback(self._payloads.submit_changes)
@@ -189,6 +190,7 @@ class DiskStore:
         state = RecoveryState(
             self._directory,
             identity_epoch,
+            NO_EPOCH if self._identity is None else self._identity.epoch,
             self._required_epoch,
             required_sequence,
             self._report_progress,

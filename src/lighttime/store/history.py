@@ -7,7 +7,7 @@ import msgspec
 from lighttime.store.errors import DivergedError, RolledBackStoreError
 from lighttime.store.identity import NO_EPOCH
 from lighttime.store.interface import NO_FRAME, FrameId
-from lighttime.store.log_format import Incarnation
+from lighttime.store.log_format import Incarnation, Member
 
 
 class History(msgspec.Struct, frozen=True, array_like=True):
@@ -17,14 +17,18 @@ class History(msgspec.Struct, frozen=True, array_like=True):
     term: int = 0  # of the last frame
     sequence: int = 0  # of the last frame
     confirmed_sequence: int = 0  # clients and neighbors may rely on the frames up to this one
+    members: list[Member] = []  # as in `Frame`; empty without mirrors, and up to release 0.4.0
 
     def get_epoch(self, default: int = NO_EPOCH) -> int:
         """Return the epoch of the last frame, or `default` if it records none."""
         return self.incarnations[-1].epoch if self.incarnations else default
 
-    def is_newer_than(self, other: "History") -> bool:
-        version = self.get_epoch(), self.term, self.sequence
-        return version > (other.get_epoch(), other.term, other.sequence)
+    def get_version(self) -> tuple[int, int, int]:
+        """Return the key by which the newest replica sorts last."""
+        return self.get_epoch(), self.term, self.sequence
+
+    def get_mirrors(self) -> list[Member]:
+        return self.members[1:]
 
     def has_frame_of(self, other: "History", sequence: int) -> bool:
         """Return whether this history has the same frame `sequence` as `other`."""
@@ -88,54 +92,3 @@ def advance_witness(
     """
     check_witnessed_frame(history, stored, store_name, witness_name)
     return max(stored, history.get_servable_frame())
-
-
-class ReplicaSelection:
-    """Chooses, among a local replica and its mirrors, the one from which a node continues.
-
-    A replica is *current* if it reaches `required_sequence` and was complete in `required_epoch`
-    or later. Each `identity_epoch` counts only for frames that record no epoch themselves.
-    """
-
-    def __init__(
-        self,
-        name: str,
-        history: History,
-        identity_epoch: int,
-        required_epoch: int,
-        required_sequence: int,
-    ) -> None:
-        self.name = name
-        self.history = history
-        self.required_epoch = required_epoch
-        self.required_sequence = required_sequence
-        self.is_current = self._check_currency(history, identity_epoch)
-
-    def is_superseded_by(self, name: str, history: History, identity_epoch: int) -> bool:
-        """Return whether the mirror with `history` must replace the local replica.
-
-        Raise DivergedError if the newer of the two lacks confirmed frames of the other.
-        """
-        if self._check_currency(history, identity_epoch) and (
-            not self.is_current or history.is_newer_than(self.history)
-        ):
-            check_replacement(self.history, history, self.name, name)
-            return True
-        if self.is_current:
-            check_replacement(history, self.history, name, self.name)
-        return False
-
-    def record_replacement(self, history: History) -> None:
-        """Record that the local replica is now a copy of the mirror that superseded it."""
-        self.history = history
-        self.is_current = True
-
-    def can_continue(self) -> bool:
-        """Return whether the local replica is current, or may be created empty."""
-        return self.is_current or (self.required_epoch, self.required_sequence) == (NO_EPOCH, 0)
-
-    def _check_currency(self, history: History, identity_epoch: int) -> bool:
-        return (
-            history.sequence >= max(1, self.required_sequence)
-            and history.get_epoch(identity_epoch) >= self.required_epoch
-        )

@@ -1,7 +1,8 @@
 """Encoding and recovery of log segments, without I/O. See docs/storage.md.
 
 A frame is written only after the previous one is durable. An invalid frame is therefore a torn
-write if no valid frame follows it, and corruption otherwise.
+write if no valid frame follows it, and corruption otherwise. Only a lagging mirror syncs several
+frames at once; if they are torn, it counts as corrupt and is copied again.
 """
 
 import mmap
@@ -38,6 +39,13 @@ class Incarnation(NamedTuple):
     first_sequence: int
 
 
+class Member(NamedTuple):
+    """The host of one of a node's replicas."""
+
+    host: str
+    first_sequence: int = 0  # of the frame that adds it, if it has replaced a mirror
+
+
 class Frame(msgspec.Struct, array_like=True, gc=False):
     """One or more commits that become durable together."""
 
@@ -53,6 +61,8 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
     # All incarnations so far; set in a snapshot and in the first frame of an incarnation.
     incarnations: list[Incarnation] = []
     confirmed_sequence: int = 0  # the last durable frame at this one's writing, if the clock ran
+    # The store, then its mirrors; set like `incarnations`, and in a frame that replaces a mirror.
+    members: list[Member] = []
 
 
 class SegmentHeader(NamedTuple):

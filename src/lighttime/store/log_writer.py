@@ -13,11 +13,12 @@ from lighttime.store.file_io import sync_file
 from lighttime.store.history import History
 from lighttime.store.interface import NO_FRAME, FrameId
 from lighttime.store.ledger_archive import compress_large_rows
-from lighttime.store.log_format import Frame, Incarnation, Piece
+from lighttime.store.log_format import Frame, Incarnation, Member, Piece
+from lighttime.store.quorum import find_mirrored_sequence
 from lighttime.store.replica import VERIFY_INTERVAL_SECONDS, Replica
 from lighttime.store.watermark import Watermark
 
-# Beyond this many frames that the mirror has not acknowledged, commits join the next frame.
+# Beyond this many frames that no mirror has acknowledged, commits join the next frame.
 _MAX_FRAMES_IN_FLIGHT: Final = 4
 # Up to this size of the payload file, a frame goes to the mirror before the payload sync. A node
 # that is killed in between must be restored from the mirror, which is slow for a larger store.
@@ -34,6 +35,7 @@ class CommitGroup:
         self.ledger_rows: list[bytes] = []
         self.piece_changes: list[Piece] = []
         self.incarnations: list[Incarnation] = []  # in the first group, which is never merged
+        self.members: list[Member] = []
         self.payload_size = 0
         self.is_payload_dirty = False
         self.barrier: Future[None] | None = None  # the payload writes of another thread
@@ -71,18 +73,19 @@ class LogWriter:
         self.replica_lock = threading.Lock()
         self.issued_ticket = 0
         self.durable_ticket = 0
-        self.full_mirror_disk = ""  # its description, while it is full
+        self.full_mirror_disk = ""  # its description, while no mirror with space can commit
         self._notification_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self.term = term
         # Until the run's clock starts, nothing relies on a frame, and a later epoch may drop it.
         self.is_confirming = False
-        self._durable_sequence = 0
+        self.durable_sequence = 0
         self._first_servable_sequence = 0  # of the first frame that records a confirmed one
         self.watermarks = watermarks
         self._preserve_commits = preserve_commits
         self._repair_identity = repair_identity
         self._has_changed_files = False  # guarded by `replica_lock`
         self._send_frame: Callable[[Frame], None] | None = None
+        self._record_sync: Callable[[History], None] | None = None
         self._send_history: Callable[[History], None] | None = None
         self._awaits_acknowledgements = False
         self._thread: threading.Thread | None = None
@@ -91,7 +94,10 @@ class LogWriter:
         self._condition = threading.Condition(self._lock)
         self._pending: CommitGroup | None = None
         self._in_flight: deque[tuple[int, int]] = deque()  # (sequence, ticket), locally durable
-        self._mirrored_sequence = 0
+        self._members: list[Member] = []
+        self._replacement: tuple[str, str] | None = None  # of a mirror's host, in the next frame
+        self._mirrored_sequences: dict[str, int] = {}  # by host
+        self._written_ticket = 0
         self._witnessed_sequence = 0
         self._error: Exception | None = None
         self._is_observed = False  # by a caller of `get_notification_descriptor`
@@ -104,13 +110,32 @@ class LogWriter:
             self._thread = threading.Thread(target=self._write_groups, daemon=True)
             self._thread.start()
 
-    def attach_mirror(self, send_frame: Callable[[Frame], None]) -> None:
-        """Call `send_frame`, with `replica_lock` held, before each frame is synced locally.
+    def attach_mirrors(
+        self,
+        members: list[Member],
+        send_frame: Callable[[Frame], None],
+        record_sync: Callable[[History], None],
+    ) -> None:
+        """Call `send_frame` before each frame is synced locally, and `record_sync` afterwards.
 
-        From now on a frame is durable only after `acknowledge_sequence`.
+        Both are called with `replica_lock` held, and must not block. From now on a frame is
+        durable only after `acknowledge_sequence` for one of the mirrors in `members`.
         """
+        self._members = members
         self._send_frame = send_frame
+        self._record_sync = record_sync
         self._awaits_acknowledgements = True
+        self._is_asynchronous = len(members) > 2  # `replace_mirror` writes from another thread
+
+    def replace_mirror(self, old_host: str, new_host: str) -> None:
+        """Name the new mirror in the next frame, which only the retained one can make durable."""
+        with self._lock:
+            self._replacement = old_host, new_host
+            self._condition.notify_all()
+
+    def is_counted(self, host: str) -> bool:
+        """Return whether the mirror on `host` can make a frame durable."""
+        return self._find_mirrored_sequence({host: 1}) > 0
 
     def attach_witness(self, send_history: Callable[[History], None]) -> None:
         """Call `send_history` after each frame is synced locally.
@@ -120,10 +145,10 @@ class LogWriter:
         self._send_history = send_history
         self._awaits_acknowledgements = True
 
-    def acknowledge_sequence(self, sequence: int) -> None:
-        """Record that the mirror has synced the frames up to `sequence`."""
+    def acknowledge_sequence(self, host: str, sequence: int) -> None:
+        """Record that the mirror on `host` has synced the frames up to `sequence`."""
         with self._lock:
-            self._mirrored_sequence = sequence
+            self._mirrored_sequences[host] = sequence
             self._advance_durable_ticket()
 
     def record_witnessed_sequence(self, sequence: int) -> None:
@@ -132,7 +157,7 @@ class LogWriter:
             self._advance_durable_ticket()
 
     def get_servable_frame(self) -> FrameId:
-        sequence = self._durable_sequence
+        sequence = self.durable_sequence
         if not 0 < self._first_servable_sequence <= sequence:
             return NO_FRAME
         return self.replica.get_history().identify_frame(sequence)
@@ -194,6 +219,8 @@ class LogWriter:
             self._wait_until_durable()
         finally:
             self._join_thread()
+            with self._lock:
+                self._in_flight.clear()  # a later acknowledgement must not write the watermarks
             self._is_notified = False
             os.close(self._notification_fd)
 
@@ -238,7 +265,7 @@ class LogWriter:
                 self._repair_identity()
         except CorruptStoreError:
             self._has_changed_files = True
-            sequence = self._durable_sequence if self.is_confirming else 0
+            sequence = self.durable_sequence if self.is_confirming else 0
             if sequence := max(sequence, self.replica.confirmed_sequence):
                 self._preserve_commits(self.replica, sequence)
             raise
@@ -248,12 +275,25 @@ class LogWriter:
         timeout = None if self._preserve_commits is None else VERIFY_INTERVAL_SECONDS
         with self._lock:
             while not self._is_closing and self._error is None:
-                if self._pending is not None and len(self._in_flight) < _MAX_FRAMES_IN_FLIGHT:
-                    group, self._pending = self._pending, None
-                    return group
+                is_due = self._pending is not None or self._replacement is not None
+                if is_due and len(self._in_flight) < _MAX_FRAMES_IN_FLIGHT:
+                    return self._take_pending_group()
                 if not self._condition.wait(timeout):
                     break
         return None
+
+    def _take_pending_group(self) -> CommitGroup:
+        group, self._pending = self._pending, None
+        if group is None:
+            group = CommitGroup()
+            group.ticket, group.payload_size = self._written_ticket, self.replica.payload_size
+        if self._replacement is not None:
+            (old_host, new_host), self._replacement = self._replacement, None
+            member = Member(new_host, self.replica.version.sequence + 1)
+            members = [member if item.host == old_host else item for item in self._members]
+            group.members = self._members = members
+            self._mirrored_sequences.pop(old_host, None)
+        return group
 
     def _write_group(self, group: CommitGroup) -> None:
         frame = Frame(
@@ -266,9 +306,11 @@ class LogWriter:
             group.piece_changes,
             incarnations=group.incarnations,
             confirmed_sequence=self.replica.confirmed_sequence,
+            members=group.members,
         )
+        self._written_ticket = group.ticket
         if self.is_confirming:
-            frame.confirmed_sequence = self._durable_sequence
+            frame.confirmed_sequence = self.durable_sequence
         if frame.confirmed_sequence and not self._first_servable_sequence:
             self._first_servable_sequence = frame.sequence
         try:
@@ -297,11 +339,17 @@ class LogWriter:
                 sync_file(self.replica.payload_fd)
             self.replica.append_frame(frame, send_frame)
             self._verify_files()
+            if self._record_sync is not None:
+                self._record_sync(self.replica.get_history())
+
+    def _find_mirrored_sequence(self, synced_sequences: dict[str, int]) -> int:
+        durable_sequence = max(self.durable_sequence, self.replica.confirmed_sequence)
+        return find_mirrored_sequence(self._members[1:], synced_sequences, durable_sequence)
 
     def _is_acknowledged(self, sequence: int) -> bool:
-        return (self._send_frame is None or sequence <= self._mirrored_sequence) and (
-            self._send_history is None or sequence <= self._witnessed_sequence
-        )
+        if self._members and sequence > self._find_mirrored_sequence(self._mirrored_sequences):
+            return False
+        return self._send_history is None or sequence <= self._witnessed_sequence
 
     def _advance_durable_ticket(self) -> None:
         while self._in_flight and self._is_acknowledged(self._in_flight[0][0]):
@@ -314,7 +362,7 @@ class LogWriter:
                 self._signal_descriptor()
 
     def _confirm_frame(self, sequence: int) -> None:
-        self._durable_sequence = sequence
+        self.durable_sequence = sequence
         if self.is_confirming:
             for watermark in self.watermarks:
                 watermark.write_frame(self.replica.get_history().identify_frame(sequence))

@@ -10,10 +10,11 @@ from typing import Final
 from lighttime.store import layout
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.file_io import create_entry
-from lighttime.store.history import History, ReplicaSelection, check_witnessed_frame
+from lighttime.store.history import History, check_witnessed_frame
 from lighttime.store.interface import FrameId
 from lighttime.store.layout import RESTORED_NAME, FileRange
-from lighttime.store.log_format import Incarnation
+from lighttime.store.log_format import Incarnation, Member
+from lighttime.store.quorum import ReplicaSelection, ReplicaState
 from lighttime.store.replica import Replica, create_replica, install_replica, open_replica
 
 _NONCE_BITS: Final = 60
@@ -28,6 +29,7 @@ class RecoveryState:
         self,
         directory: Path,
         identity_epoch: int,
+        epoch: int,
         required_epoch: int,
         required_sequence: int,
         report_progress: Callable[[], None],
@@ -45,12 +47,13 @@ class RecoveryState:
             self.close()
             self._corruption = error
         history = History() if self._replica is None else self._replica.get_history()
-        self.selection = ReplicaSelection(
-            f"the store in {directory}", history, identity_epoch, required_epoch, required_sequence
-        )
+        own = ReplicaState(history, identity_epoch, is_store=True)
+        name = f"the store in {directory}"
+        self.selection = ReplicaSelection(name, own, epoch, required_epoch, required_sequence)
         self.witnessed_frames: dict[str, FrameId] = {}  # by the name of the witness
         # Of the new incarnation. Its mirrors may raise the term.
         self.term = history.term + 1
+        self.members: list[Member] = []  # set by its `Replicator`
         self.nonce = secrets.randbits(_NONCE_BITS)
 
     def verify_files(self) -> None:
@@ -86,6 +89,11 @@ class RecoveryState:
         selection = self.selection
         history = selection.history
         remedy = "its mirror has no complete copy" if has_mirror else "it has no mirror"
+        if selection.has_current_replica() and not selection.can_continue():
+            raise StoreError(
+                f"{selection.name} may lack confirmed log frames: it is empty, corrupt or on a "
+                "disk that was restored, and so is one of its mirrors"
+            )
         if self._corruption is not None:
             raise CorruptStoreError(f"{selection.name} is corrupt and {remedy}: {self._corruption}")
         if not selection.can_continue():
@@ -105,9 +113,8 @@ class RecoveryState:
         if self._replica is None or is_cleared:
             incarnations = [] if epoch is None else self.list_incarnations(history, epoch)
             self.close()
-            self._replica = create_replica(
-                self._directory, History(incarnations, self.term, history.sequence + 1)
-            )
+            history = History(incarnations, self.term, history.sequence + 1, 0, self.members)
+            self._replica = create_replica(self._directory, history)
         return self._replica
 
     def list_incarnations(self, history: History, epoch: int) -> list[Incarnation]:

@@ -4,6 +4,7 @@ import errno
 import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -20,7 +21,7 @@ from lighttime.store.file_io import (
 from lighttime.store.history import History
 from lighttime.store.layout import ARCHIVE_NAME, LOG_NAMES, PAYLOAD_NAME, FileName, FileRange
 from lighttime.store.ledger_archive import encode_chunks, read_compressed_chunks
-from lighttime.store.log_format import SALT_SIZE, Frame, Incarnation, Piece, Segment, SegmentHeader
+from lighttime.store.log_format import SALT_SIZE, Frame, Incarnation, Member, Piece, Segment, SegmentHeader
 from lighttime.store.pieces import (
     MAX_PIECE_SIZE,
     PieceTable,
@@ -60,6 +61,7 @@ class Replica:
         self.files_directory = files_directory
         self.version = EMPTY_VERSION
         self.incarnations: list[Incarnation] = []
+        self.members: list[Member] = []
         self.confirmed_sequence = 0
         self.payload_size = 0
         self.pieces = PieceTable()
@@ -93,7 +95,7 @@ class Replica:
             raise
 
     def get_history(self) -> History:
-        return History(self.incarnations, *self.version, self.confirmed_sequence)
+        return History(self.incarnations, *self.version, self.confirmed_sequence, self.members)
 
     def take_records(self) -> list[bytes]:
         """Return the records from the last snapshot on. Valid once, before `append_frame`."""
@@ -104,10 +106,29 @@ class Replica:
         self, frame: Frame, before_sync: Callable[[Frame], None] | None = None
     ) -> None:
         """Make `frame` durable. The payload bytes that it refers to must be durable already."""
+        self._write_frame(frame)
+        if before_sync is not None:
+            before_sync(frame)
+        sync_file(self._log.fd)
+        self._apply_frame(frame)
+
+    def append_frames(self, frames: list[Frame]) -> None:
+        """Like `append_frame`, with one sync per segment."""
+        for frame, successor in pairwise(frames):
+            if successor.is_snapshot:
+                self.append_frame(frame)
+            else:
+                self._write_frame(frame)
+                self._apply_frame(frame)
+            self.verify_content()
+        self.append_frame(frames[-1])
+
+    def _write_frame(self, frame: Frame) -> None:
         self._opened_records = []
         if frame.is_snapshot:
             frame.pieces = self.pieces.get_pieces()
             frame.incarnations = frame.incarnations or self.incarnations
+            frame.members = frame.members or self.members
         if not (frame.is_snapshot and self._start_segment(frame)):
             data = log_format.encode_frame(frame, self._header.salt)
             self._log.write_tail(self._log_size, data)
@@ -116,10 +137,6 @@ class Replica:
             self._log_size += len(data)
             self._size_since_snapshot += len(data)
         self.replenish_reserve()
-        if before_sync is not None:
-            before_sync(frame)
-        sync_file(self._log.fd)
-        self._apply_frame(frame)
 
     def verify_files(self) -> None:
         """Raise CorruptStoreError if a file was deleted or replaced, or `verify_content` fails."""
@@ -185,12 +202,17 @@ class Replica:
         return FileRange(PAYLOAD_NAME, piece[0], memoryview(data))
 
     def export_files(self) -> Iterator[FileRange]:
-        """Yield a copy of the replica, without the payload bytes that can be recomputed."""
-        yield from _generate_blank_files()
-        yield from _export_file(LOG_NAMES[0], self._log.fd, self._log_size)
-        yield from _export_file(ARCHIVE_NAME, self._archive.fd, self._header.archive_size)
-        for piece in self.pieces.get_pieces():  # a damaged one may still have intact bundles
-            yield self.export_piece(piece)
+        """Return a copy of the replica, without the payload bytes that can be recomputed.
+
+        Frames may be appended while it is read. The pieces that they free may then be damaged.
+        """
+        return chain(
+            _generate_blank_files(),
+            list(_export_file(LOG_NAMES[0], self._log.fd, self._log_size)),
+            _export_file(ARCHIVE_NAME, self._archive.fd, self._header.archive_size),
+            # A damaged piece may still have intact bundles.
+            map(self.export_piece, self.pieces.get_pieces()),
+        )
 
     def close(self) -> None:
         for fd in (self._log.fd, self._spare_log.fd, self._archive.fd, self.payload_fd):
@@ -229,6 +251,7 @@ class Replica:
         self.pieces = self.pieces.apply_frame(frame)
         self.version = Version(frame.term, frame.sequence)
         self.incarnations = frame.incarnations or self.incarnations
+        self.members = frame.members or self.members
         self.confirmed_sequence = frame.confirmed_sequence
         self.payload_size = frame.payload_size
 
@@ -245,7 +268,7 @@ def create_replica(directory: Path, history: History) -> Replica:
     """Create a replica whose only frame is an empty snapshot, the last frame of `history`."""
     header = SegmentHeader(os.urandom(SALT_SIZE), history.sequence, 0)
     frame = Frame(history.sequence, history.term, True, [], memoryview(b""))
-    frame.incarnations = history.incarnations
+    frame.incarnations, frame.members = history.incarnations, history.members
     log = log_format.encode_segment(header, [frame])
     staging = layout.create_staging_directory(directory)
     layout.stage_ranges(

@@ -1,4 +1,4 @@
-"""The contracts between a disk store and the client of its mirror or witness."""
+"""The contracts between a disk store and the client of its mirrors or witness."""
 
 from collections.abc import Callable
 from typing import Protocol
@@ -11,17 +11,17 @@ from lighttime.store.recovery import RecoveryState
 
 class Replicator(Protocol):
     def catch_up(self, state: RecoveryState) -> None:
-        """Fence earlier incarnations, raise `state.term`, and restore `state` if it is behind."""
+        """Fence earlier incarnations, restore `state` if it is behind, and set its new fields."""
 
     def start_replication(self, writer: LogWriter) -> None:
-        """Attach to `writer` and keep the mirror up to date."""
+        """Attach to `writer` and keep the mirrors up to date."""
 
     def fetch_pieces(
         self, pieces: list[Piece], store_range: Callable[[FileRange], None]
     ) -> set[int]:
-        """Call `store_range` with the content of those `pieces` that the mirror has intact.
+        """Call `store_range` with the content of those `pieces` that a mirror has intact.
 
-        Return the offsets of the pages of the others that the mirror could not read.
+        Return the offsets of the pages of the others that a mirror could not read.
         """
 
     def close(self) -> None:

@@ -11,10 +11,12 @@ import socket
 import struct
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Final
 
 from lighttime.store.interface import MessagePart
+from lighttime.transport.backoff import Backoff
 from lighttime.transport.connection import Connection
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import ProtocolError
@@ -72,7 +74,7 @@ class Mesh:
         self._is_closed = False
         self._connections: set[_PeerConnection] = set()
         self._established: dict[int, _PeerConnection] = {}
-        self._retry_seconds = dict.fromkeys(config.peers, _MIN_RETRY_SECONDS)
+        self._backoffs = {p: Backoff(_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS) for p in config.peers}
         self._retry_logs = {peer: RetryLog(f"connecting to host {peer}") for peer in config.peers}
         listeners = [create_listener(self._get_socket_path(config.host))]
         if config.remote_addresses:
@@ -83,8 +85,7 @@ class Mesh:
             if peer < config.host:
                 self._connect_peer(peer)
             elif peer in config.remote_addresses:
-                self._retry_seconds[peer] = _MAX_RETRY_SECONDS
-                self._schedule_connect(peer)
+                loop.call_later(_MAX_RETRY_SECONDS, partial(self._connect_peer, peer))
 
     def send(self, peer: int, *parts: MessagePart) -> None:
         """Send the concatenation of `parts` as one message; drop it if `peer` is not connected.
@@ -115,9 +116,7 @@ class Mesh:
         return self._config.socket_directory / f"{_get_service_name(host)}.sock"
 
     def _schedule_connect(self, peer: int) -> None:
-        delay = self._retry_seconds[peer]
-        self._retry_seconds[peer] = min(2 * delay, _MAX_RETRY_SECONDS)
-        self._loop.call_later(delay, lambda: self._connect_peer(peer))
+        self._loop.call_later(self._backoffs[peer].draw_delay(), partial(self._connect_peer, peer))
 
     def _connect_peer(self, peer: int) -> None:
         if self._is_closed or peer in self._established:
@@ -149,7 +148,7 @@ class Mesh:
         if (
             run_digest != self._run_digest
             or destination != self._config.host
-            or peer not in self._retry_seconds
+            or peer not in self._backoffs
             or connection.peer not in (-1, peer)
         ):
             connection.abort(ProtocolError("mesh hello for another run, epoch or host"))
@@ -180,7 +179,7 @@ class Mesh:
     def _establish_connection(self, connection: "_PeerConnection") -> None:
         connection.is_established = True
         self._established[connection.peer] = connection
-        self._retry_seconds[connection.peer] = _MIN_RETRY_SECONDS
+        self._backoffs[connection.peer].reset_delay()
         self._retry_logs[connection.peer].record_success()
         self._handler.on_connect(connection.peer)
 

@@ -26,8 +26,8 @@ def find_blocking_term(claim: Owner, owner: Owner, history: History, min_epoch: 
     check_epoch(claim.epoch, max(owner.epoch, history.get_epoch(), min_epoch))
     # The `owner` file may be older than the log, or lost.
     is_last_writer = any(claim == item[:3] for item in history.incarnations[-1:])
-    if (claim == owner or claim.term > owner.term) and (
-        claim.term > history.term or is_last_writer
+    if (claim == owner or claim[:2] > owner[:2]) and (
+        claim[:2] > history.get_version()[:2] or is_last_writer
     ):
         return None
     return max(owner.term, history.term)

@@ -1,7 +1,7 @@
 """The messages between a node and its mirror or witness. See docs/storage.md."""
 
-from collections.abc import Callable, Iterable
-from typing import Final
+from collections.abc import Iterable
+from typing import Annotated, Final
 
 import msgspec
 
@@ -9,6 +9,7 @@ from lighttime.store.history import History
 from lighttime.store.interface import FrameId
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame, Offset, Piece
+from lighttime.store.quorum import ReplicaState
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import MAX_MESSAGE_SIZE, ProtocolError
 
@@ -16,9 +17,6 @@ MIRROR_SERVICE: Final = "mirror"
 # A mirror connection is cheap to reopen, so it is dropped instead of waiting out TCP's backoff.
 UNACKNOWLEDGED_TIMEOUT_SECONDS: Final = 10.0
 CHUNK_SIZE: Final = MAX_MESSAGE_SIZE // 4
-
-# Called before a replica can catch up, with its node, its history and its peer's confirmed frame.
-ComparisonCallback = Callable[[int, History, int], None]
 
 
 class _Message(msgspec.Struct, array_like=True, tag=True):
@@ -34,7 +32,9 @@ class Open(_Message):
     epoch: Offset
     term: Offset
     nonce: Offset
-    confirmed_sequence: Offset = 0  # of the node's store
+    sequence: Offset = 0  # of the store's last frame
+    synced_sequence: Offset = 0  # the node knows that this mirror has synced that frame
+    is_optional: bool = False  # another mirror can commit, so this one fails if its disk is full
 
 
 class TermRejected(_Message):
@@ -44,8 +44,7 @@ class TermRejected(_Message):
 
 
 class Opened(_Message):
-    history: History
-    identity_epoch: int
+    replica: ReplicaState
     damaged_pieces: list[Piece]  # the node sends a `FileRange` for each one that it has intact
 
 
@@ -64,9 +63,9 @@ class Failed(_Message):
 
 
 class Append(_Message):
-    """The next frame; a `FileRange` for each new piece precedes it. The reply is `Synced`."""
+    """The next frames; a `FileRange` for each new piece precedes them. The reply is `Synced`."""
 
-    frame: Frame
+    frames: Annotated[list[Frame], msgspec.Meta(min_length=1)]
 
 
 class Synced(_Message):

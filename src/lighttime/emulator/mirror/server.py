@@ -10,6 +10,8 @@ import signal
 import socket
 import struct
 import threading
+from collections.abc import Callable
+from itertools import chain
 from pathlib import Path
 from typing import Final, NoReturn
 
@@ -35,6 +37,7 @@ from lighttime.store.identity import (
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame
 from lighttime.store.pieces import REMOVED
+from lighttime.store.quorum import ReplicaState
 from lighttime.store.replica import (
     VERIFY_INTERVAL_SECONDS,
     Replica,
@@ -42,6 +45,7 @@ from lighttime.store.replica import (
     open_replica,
     read_stored_pieces,
 )
+from lighttime.store.restore_guard import RestoreGuard
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError
 from lighttime.transport.gateway import create_service_listener
 from lighttime.transport.sockets import accept_socket
@@ -57,6 +61,8 @@ _DISCARD_SIZE: Final = 1 << 20
 MAX_HANDSHAKE_COUNT: Final = 8
 _HANDSHAKE_SLOT_TIMEOUT_MS: Final = 1000  # a paused node must not keep its slot
 
+GuardFactory = Callable[[int], RestoreGuard | None]  # by node
+
 _logger: Final = logging.getLogger(__name__)
 
 
@@ -66,7 +72,7 @@ def serve_mirrors(
     key: bytes,
     epoch: int,
     host: str,
-    report_comparison: protocol.ComparisonCallback = lambda *_: None,
+    create_guard: GuardFactory = lambda _: None,
 ) -> NoReturn:
     """Serve the connections that the gateway forwards, and refuse epochs below `epoch`.
 
@@ -93,7 +99,7 @@ def serve_mirrors(
                 os.close(parent_write_fd)
                 threading.Thread(target=_exit_with_parent, args=(parent_read_fd,)).start()
                 _serve_connection(
-                    stream, handshake_fd, mirror_directory, key, epoch, host, report_comparison
+                    stream, handshake_fd, mirror_directory, key, epoch, host, create_guard
                 )
             except Exception as error:
                 _log_failure(mirror_directory, error)
@@ -124,7 +130,7 @@ def _serve_connection(
     key: bytes,
     epoch: int,
     host: str,
-    report_comparison: protocol.ComparisonCallback,
+    create_guard: GuardFactory,
 ) -> None:
     with contextlib.suppress(PeerClosedError), BlockingConnection(stream, key) as connection:
         os.close(handshake_fd)
@@ -142,7 +148,7 @@ def _serve_connection(
             if isinstance(request, protocol.OpenWitness):
                 serve_witness(connection, directory, request, epoch)
             directory /= str(request.node)
-            session = _Session(connection, directory, epoch, report_comparison)
+            session = _Session(connection, directory, epoch, create_guard(request.node))
             with contextlib.closing(session):
                 session.serve_requests(request)
         except PeerClosedError:
@@ -185,9 +191,10 @@ class _Session:
         connection: BlockingConnection,
         directory: Path,
         min_epoch: int,
-        report_comparison: protocol.ComparisonCallback,
+        guard: RestoreGuard | None,
     ) -> None:
-        self._report_comparison = report_comparison
+        self._guard = guard
+        self._min_version = 0, 0  # from this term and sequence number on, `guard` records it
         self._connection = connection
         self._directory = directory
         self._min_epoch = min_epoch
@@ -268,7 +275,10 @@ class _Session:
         """Lock the `owner` file, reply to `request`, and return whether its term was accepted."""
         if not isinstance(request, protocol.Open):
             raise protocol.create_order_error(request)
-        fcntl.flock(self._owner_fd, fcntl.LOCK_EX)
+        fd = self._owner_fd
+        if request.is_optional and not file_io.has_payload_space(fd, 0, is_accepted=True):
+            raise DiskFullError(f"{file_io.describe_disk(fd)} is full")
+        fcntl.flock(fd, fcntl.LOCK_EX)
         self._identity = ReplicaIdentity(request.run_id, request.node, request.host, NO_EPOCH)
         self._identity = verify_identity(self._directory, self._identity) or self._identity
         data = bytearray(_OWNER.size)
@@ -283,7 +293,8 @@ class _Session:
         if term is not None:
             send_message(self._connection, protocol.TermRejected(term))
             return False
-        self._report_comparison(request.node, history, request.confirmed_sequence)
+        is_suspect = self._inspect_history(history, request)
+        state = ReplicaState(history, self._identity.epoch, self._identity.host, False, is_suspect)
         self._owner = _OWNER.pack(_OWNER_MAGIC, *claim, secrets.randbits(64))
         file_io.write_range(self._owner_fd, 0, self._owner)
         file_io.sync_file(self._owner_fd)
@@ -293,10 +304,21 @@ class _Session:
         if self._replica is not None:
             self._record_payload_mtime(self._replica)
             damaged_pieces = self._replica.find_damaged_pieces()
-        reply = protocol.Opened(history, self._identity.epoch, damaged_pieces)
-        send_message(self._connection, reply)
         self._identity = msgspec.structs.replace(self._identity, host=request.host)
+        if self._replica is not None and history.get_version()[:2] == claim[:2]:
+            self._record_sync(self._replica)  # the node takes the reply for `Synced`
+        send_message(self._connection, protocol.Opened(state, damaged_pieces))
         return True
+
+    def _inspect_history(self, history: History, request: protocol.Open) -> bool:
+        """Return whether the mirror may be a backup. It is none once it has the store's frames."""
+        if self._guard is None:
+            return False
+        if history.get_epoch() == request.epoch and history.sequence < request.synced_sequence:
+            self._guard.mark_disk()
+        is_suspect = self._guard.inspect_history(history)
+        self._min_version = self._guard.read_version() or (request.term, request.sequence)
+        return is_suspect
 
     def _open_replica(self) -> History:
         if self._replica is not None:
@@ -308,25 +330,31 @@ class _Session:
             _logger.warning("the mirror in %s is corrupt: %s", self._directory, error)
         return History() if self._replica is None else self._replica.get_history()
 
-    def _acknowledge_frames(self, replica: Replica) -> None:
-        """Send `Synced`, once the identity names the epoch in which `replica` is complete."""
+    def _record_sync(self, replica: Replica) -> None:
+        """Name the epoch in which `replica` is complete in its identity, and update the guard."""
         self._verify_files(replica)
-        epoch = replica.get_history().get_epoch()
-        if epoch not in (NO_EPOCH, self._identity.epoch):
-            self._identity = msgspec.structs.replace(self._identity, epoch=epoch)
+        history = replica.get_history()
+        if history.get_epoch() not in (NO_EPOCH, self._identity.epoch):
+            self._identity = msgspec.structs.replace(self._identity, epoch=history.get_epoch())
             write_identity(self._directory, self._identity)
+        if self._guard is not None and replica.version >= self._min_version:
+            self._guard.record_version(history)
+
+    def _acknowledge_frames(self, replica: Replica) -> None:
+        self._record_sync(replica)
         send_message(self._connection, protocol.Synced(replica.version.sequence))
 
-    def _append_frame(self, replica: Replica, frame: Frame) -> None:
+    def _append_frames(self, replica: Replica, frames: list[Frame]) -> None:
         if self._is_payload_dirty:
             file_io.sync_file(replica.payload_fd)
             self._is_payload_dirty = False
-        replica.append_frame(frame)
+        replica.append_frames(frames)
         self._report_disk_status(replica)
         self._acknowledge_frames(replica)
-        # A freed extent is reused in a later frame at the earliest.
-        for position, size, checksum in frame.piece_changes:
-            if checksum == REMOVED and size >= MIN_BACKING_SIZE:
+        for position, size, checksum in chain.from_iterable(f.piece_changes for f in frames):
+            is_freed = checksum == REMOVED and size >= MIN_BACKING_SIZE
+            # A later one of `frames` may have reused the extent.
+            if is_freed and not replica.pieces.find_overlapping(position, size):
                 self._verify_payload_mtime(replica)
                 file_io.punch_hole(replica.payload_fd, position, size)
                 self._record_payload_mtime(replica)
@@ -334,10 +362,11 @@ class _Session:
     def _handle_request(self, request: protocol.Message) -> None:
         replica, staging = self._replica, self._staging
         match request:
-            case protocol.Append(frame) if (
-                replica and frame.sequence == replica.version.sequence + 1
+            case protocol.Append(frames) if replica and all(
+                frame.sequence == sequence
+                for sequence, frame in enumerate(frames, replica.version.sequence + 1)
             ):
-                self._append_frame(replica, frame)
+                self._append_frames(replica, frames)
             case FileRange() if staging:
                 layout.stage_ranges(staging, [request])
             case FileRange(layout.PAYLOAD_NAME, offset, data) if replica:

@@ -1,7 +1,6 @@
 """A node's connections to the mirror servers of other hosts, and their retries."""
 
 import contextlib
-import random
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -10,6 +9,7 @@ from typing import Final, NamedTuple, TypeVar
 from lighttime.emulator.mirror import protocol
 from lighttime.store import file_io
 from lighttime.store.errors import DiskFullError, FencedError, StoreError
+from lighttime.transport.backoff import Backoff
 from lighttime.transport.blocking import BlockingConnection, open_connection
 from lighttime.transport.gateway import create_route
 from lighttime.transport.retry_log import RetryLog
@@ -26,7 +26,7 @@ _MIN_SESSIONS_PER_SECOND: Final = 50
 _Reply = TypeVar("_Reply")
 
 
-class _ServerError(ConnectionError):
+class ServerError(ConnectionError):
     """The mirror server ended the session with `protocol.Failed`."""
 
     def __init__(self, message: protocol.Failed) -> None:
@@ -41,58 +41,68 @@ class MirrorAddress(NamedTuple):
     mirror_count: int = 1  # of all nodes that connect to it
 
 
+Session = Callable[[BlockingConnection], None]
+Connector = Callable[[MirrorAddress], contextlib.AbstractContextManager[BlockingConnection]]
+
+
 class SessionClient:
     """`report_error` receives the cause of a lasting outage, and "" whenever a session succeeds."""
 
     def __init__(
         self, description: str, key: bytes, run_id: str, report_error: Callable[[str], None]
     ) -> None:
+        self.last_error = ""  # since the last success
         self._key = key
         self._route = create_route(key, run_id, protocol.MIRROR_SERVICE)
         self._report_error = report_error
         self._retry_log = RetryLog(description)
-        self._retry_seconds = _MIN_RETRY_SECONDS
+        self._backoff = Backoff(_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS)
         self._disk_full_time: float | None = None  # of the first such failure in a row
         self._has_server_failed = False  # in the last session that failed
-        self._random = random.Random()
         self._closing = threading.Event()
         self._thread: threading.Thread | None = None
         self._connection: BlockingConnection | None = None
         self._connection_lock = threading.Lock()  # orders `close` with changes of `_connection`
 
-    def close(self) -> None:
+    def request_close(self) -> None:
         with self._connection_lock:
             self._closing.set()
             if self._connection is not None:
                 self._connection.shutdown()
+
+    def close(self) -> None:
+        self.request_close()
         if self._thread is not None:
             self._thread.join()
             self._thread = None
 
     def _retry_session(
-        self,
-        address: MirrorAddress,
-        run_session: Callable[[BlockingConnection], None],
-        connect: Callable[[MirrorAddress], contextlib.AbstractContextManager[BlockingConnection]],
+        self, address: MirrorAddress, run_session: Session, connect: Connector
     ) -> None:
         """Call `run_session` on new connections until it returns or the client is closed."""
-        while not self._closing.is_set():
-            try:
-                with connect(address) as connection:
-                    run_session(connection)
-                return
-            except OSError as error:
-                reason = f"{address.gateway[0]} port {address.gateway[1]}: {error}"
-                server_error = error if isinstance(error, _ServerError) else None
-            self._has_server_failed = server_error is not None and not server_error.full_disk_error
-            if self._retry_log.record_failure(reason):
-                self._report_error(reason)
-            self._check_disk_full_timeout(server_error.full_disk_error if server_error else None)
-            min_seconds = address.mirror_count / _MAX_ATTEMPTS_PER_SECOND
-            self._retry_seconds = max(self._retry_seconds, min_seconds)
-            self._closing.wait(self._retry_seconds * self._random.uniform(0.5, 1.5))
-            limit = _MAX_SERVER_ERROR_RETRY_SECONDS if server_error else _MAX_RETRY_SECONDS
-            self._retry_seconds = min(2 * self._retry_seconds, limit)
+        while not (self._closing.is_set() or self._attempt_session(address, run_session, connect)):
+            self._closing.wait(self._backoff.draw_delay())
+
+    def _attempt_session(
+        self, address: MirrorAddress, run_session: Session, connect: Connector
+    ) -> bool:
+        """Return whether `run_session` has returned. Otherwise record the failure."""
+        try:
+            with connect(address) as connection:
+                run_session(connection)
+            return True
+        except OSError as error:
+            reason = f"{address.gateway[0]} port {address.gateway[1]}: {error}"
+            server_error = error if isinstance(error, ServerError) else None
+        self._has_server_failed = server_error is not None and not server_error.full_disk_error
+        self.last_error = reason
+        if self._retry_log.record_failure(reason):
+            self._report_error(reason)
+        self._check_disk_full_timeout(server_error.full_disk_error if server_error else None)
+        backoff = self._backoff
+        backoff.min_seconds = max(_MIN_RETRY_SECONDS, address.mirror_count / _MAX_ATTEMPTS_PER_SECOND)
+        backoff.max_seconds = _MAX_SERVER_ERROR_RETRY_SECONDS if server_error else _MAX_RETRY_SECONDS
+        return False
 
     def _check_disk_full_timeout(self, error: DiskFullError | None) -> None:
         """Raise `error` if all sessions have ended with one for `DISK_FULL_TIMEOUT_SECONDS`."""
@@ -105,7 +115,8 @@ class SessionClient:
 
     def _record_success(self) -> None:
         self._disk_full_time = None
-        self._retry_seconds = _MIN_RETRY_SECONDS
+        self.last_error = ""
+        self._backoff.reset_delay()
         self._retry_log.record_success()
         self._report_error("")
 
@@ -138,5 +149,5 @@ def check_reply(message: protocol.Message, expected_type: type[_Reply]) -> _Repl
         error_type = FencedError if message.is_fenced else StoreError
         raise error_type(f"the mirror refused the node: {message.reason}")
     if isinstance(message, protocol.Failed):
-        raise _ServerError(message)
+        raise ServerError(message)
     raise protocol.create_order_error(message)

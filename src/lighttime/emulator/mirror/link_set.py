@@ -1,0 +1,173 @@
+"""Watches the mirrors of an open store: which can commit, which lag, and which to replace."""
+
+import logging
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Final
+
+import msgspec
+
+from lighttime.emulator.mirror.link import LinkContext, MirrorLink
+from lighttime.emulator.mirror.sessions import MirrorAddress
+from lighttime.store.log_format import Frame, Piece
+
+# Durations are counts of checks, because a deadline would expire while the process is paused.
+CHECK_INTERVAL_SECONDS: Final = 0.25
+_STALL_CHECK_COUNT: Final = 4
+_DRAIN_TIMEOUT_SECONDS: Final = 2.0
+_DRAIN_POLL_SECONDS: Final = 0.002
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class MirrorStatus(msgspec.Struct, frozen=True):
+    """The default means that all mirrors of a node keep up."""
+
+    error: str = ""  # why its sessions keep failing, if it can neither recover nor commit
+    awaited_hosts: list[str] = []  # it cannot continue without one of them
+    lags: dict[str, str] = {}  # by host: why that mirror is behind, while another one commits
+
+
+@dataclass(eq=False)
+class _Watch:
+    link: MirrorLink
+    step_count: int = 0  # at the last check
+    awaited_sequence: int = 0  # the store's last frame when the mirror was last seen to keep up
+    lag_count: int = 0  # checks since then
+    stall_count: int = 0  # checks since it has advanced, or had nothing to do
+
+
+class LinkSet:
+    """A mirror that has not advanced for `replacement_timeout` seconds yields to a spare."""
+
+    def __init__(
+        self,
+        spares: Iterable[MirrorAddress],
+        replacement_timeout: float,
+        report_status: Callable[[MirrorStatus], None],
+    ) -> None:
+        self._spares = deque(spares)
+        self._replacement_timeout = replacement_timeout
+        self._report_status = report_status
+        self._status = MirrorStatus()
+        self._status_lock = threading.Lock()
+        self._watches: list[_Watch] = []  # replaced as a whole, so any thread may read it
+        self._closing = threading.Event()
+        self._thread: threading.Thread | None = None
+
+    def start_links(
+        self, context: LinkContext, addresses: Sequence[MirrorAddress], pieces: set[Piece]
+    ) -> None:
+        self._context = context
+        self._watches = [_Watch(MirrorLink(address, context, pieces)) for address in addresses]
+        for watch in self._watches:
+            watch.link.start_thread()
+        if len(addresses) > 1:
+            self._thread = threading.Thread(target=self._watch_links, daemon=True)
+            self._thread.start()
+
+    def enqueue_frame(self, frame: Frame) -> None:
+        for watch in self._watches:
+            watch.link.enqueue_frame(frame)
+
+    def list_addresses(self) -> list[MirrorAddress]:
+        """The mirrors that can commit are first."""
+        watches = sorted(self._watches, key=self._can_commit, reverse=True)
+        return [watch.link.address for watch in watches]
+
+    def has_substitute(self, link: MirrorLink) -> bool:
+        return any(watch.link is not link and self._can_commit(watch) for watch in self._watches)
+
+    def update_status(self) -> None:
+        with self._status_lock:
+            watches = self._watches
+            full_disk = ""
+            if any(map(self._can_commit, watches)):
+                lags = {watch.link.address.host: _describe_lag(watch) for watch in watches}
+                status = MirrorStatus(lags={host: lag for host, lag in lags.items() if lag})
+            else:
+                links = [watch.link for watch in watches]
+                full_disk = max((link.full_disk for link in links), default="")
+                error = "; ".join(link.error for link in links if link.error)
+                is_stalled = all(watch.stall_count >= _STALL_CHECK_COUNT for watch in watches)
+                hosts = [link.address.host for link in links if error or is_stalled]
+                status = MirrorStatus(error, hosts)
+            self._context.writer.full_mirror_disk = full_disk
+            if status != self._status and not self._closing.is_set():
+                self._status = status
+                self._report_status(status)
+
+    def close(self) -> None:
+        """Give the mirrors that keep up a moment to sync the last frames, and end all sessions."""
+        sequence = self._context.writer.durable_sequence
+        deadline = time.monotonic() + _DRAIN_TIMEOUT_SECONDS
+        while time.monotonic() < deadline and any(
+            watch.link.synced_sequence < sequence and not watch.link.last_error for watch in self._watches
+        ):
+            time.sleep(_DRAIN_POLL_SECONDS)
+        self._closing.set()
+        if self._thread is not None:
+            self._thread.join()
+        for watch in self._watches:
+            watch.link.request_close()
+        self._context.first_sync.set()
+        for watch in self._watches:
+            watch.link.close()
+
+    def _can_commit(self, watch: _Watch) -> bool:
+        link = watch.link
+        is_healthy = link.is_streaming and not link.full_disk
+        is_counted = self._context.writer.is_counted(link.address.host)
+        return is_healthy and is_counted and watch.stall_count < _STALL_CHECK_COUNT
+
+    def _watch_links(self) -> None:
+        try:
+            while not self._closing.wait(CHECK_INTERVAL_SECONDS):
+                for watch in self._watches:
+                    self._check_progress(watch)
+                self._replace_stalled_link()
+                self.update_status()
+        except Exception as error:
+            self._context.writer.report_failure(error)
+
+    def _check_progress(self, watch: _Watch) -> None:
+        link = watch.link
+        keeps_up = link.is_streaming and link.synced_sequence >= watch.awaited_sequence
+        is_advancing = keeps_up or link.step_count > watch.step_count
+        watch.step_count = link.step_count
+        watch.stall_count = 0 if is_advancing else watch.stall_count + 1
+        watch.lag_count = 0 if keeps_up else watch.lag_count + 1
+        watch.awaited_sequence = self._context.writer.replica.version.sequence
+
+    def _replace_stalled_link(self) -> None:
+        watch = max(self._watches, key=lambda item: item.stall_count)
+        writer, old = self._context.writer, watch.link
+        is_due = watch.stall_count * CHECK_INTERVAL_SECONDS >= self._replacement_timeout
+        # The previous replacement must be durable, or two of them could bypass the retained mirror.
+        is_settled = all(writer.is_counted(item.link.address.host) for item in self._watches)
+        if is_due and self._spares and is_settled and self.has_substitute(old):
+            link = MirrorLink(self._spares.popleft(), self._context, ())
+            self._spares.append(old.address)
+            _logger.warning(
+                "node %d moves its mirror from host %s to host %s: %s",
+                *(self._context.claim.node, old.address.host, link.address.host),
+                _describe_lag(watch),
+            )
+            with writer.replica_lock:
+                self._watches = [_Watch(link) if item is watch else item for item in self._watches]
+            writer.replace_mirror(old.address.host, link.address.host)
+            link.start_thread()
+            old.close()
+
+
+def _describe_lag(watch: _Watch) -> str:
+    if watch.lag_count < _STALL_CHECK_COUNT:
+        return ""
+    if reason := watch.link.last_error:
+        return reason
+    if watch.stall_count >= _STALL_CHECK_COUNT:
+        return "it does not answer"
+    return "its disk or network is slow" if watch.link.is_streaming else "it is being copied"

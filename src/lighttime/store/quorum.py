@@ -1,0 +1,157 @@
+"""Decides which replicas of a node suffice to commit and to recover, without I/O.
+
+A frame is durable on the store and any one mirror. The store alone, or else all mirrors together,
+therefore have every confirmed frame: they are a *read quorum*. docs/storage.md has the rules.
+"""
+
+from collections.abc import Collection, Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from lighttime.store.history import History, check_replacement
+from lighttime.store.identity import NO_EPOCH
+from lighttime.store.log_format import Member
+
+OWN_REPLICA = ""  # in `ReplicaSelection`, in place of a mirror's host
+
+
+class ReplicaState(msgspec.Struct, frozen=True, array_like=True):
+    """The default is an empty replica."""
+
+    history: History = History()
+    identity_epoch: int = NO_EPOCH  # counts only for frames that record no epoch themselves
+    host: str = ""  # in its identity
+    is_store: bool = False  # it is in a store directory
+    is_suspect: bool = False  # its host knows that it may be a backup; see `RestoreGuard`
+
+    def is_complete(self, required_epoch: int) -> bool:
+        history = self.history
+        return history.sequence > 0 and history.get_epoch(self.identity_epoch) >= required_epoch
+
+    def is_writer(self) -> bool:
+        """Return whether its node wrote it, although it may since have become a mirror."""
+        return self.is_store or any(item.host == self.host for item in self.history.members[:1])
+
+
+def find_mirrored_sequence(
+    mirrors: Collection[Member], synced_sequences: Mapping[str, int], durable_sequence: int
+) -> int:
+    """Return the last frame that a mirror which counts has synced.
+
+    A new mirror counts once the frame that adds it is durable, so the retained one names it.
+    """
+    hosts = (item.host for item in mirrors if item.first_sequence <= durable_sequence)
+    return max((synced_sequences.get(host, 0) for host in hosts), default=0)
+
+
+def is_rolled_back(replica: ReplicaState, peers: Collection[ReplicaState]) -> bool:
+    """Return whether the complete `replica` lacks a frame that needed it to be confirmed."""
+    is_in_every_commit = replica.is_writer() or len(replica.history.get_mirrors()) < 2
+    sequence = replica.history.sequence
+    return is_in_every_commit and any(p.history.confirmed_sequence > sequence for p in peers)
+
+
+def has_read_quorum(replicas: Collection[ReplicaState], required_epoch: int) -> bool:
+    """Return whether the newest of `replicas` has all confirmed frames.
+
+    An empty, outdated or restored replica does not count. One of an epoch after `required_epoch`
+    suffices, because that epoch has recovered from a read quorum and confirmed nothing.
+    """
+    complete = [item for item in replicas if item.is_complete(required_epoch)]
+    counted = [item for item in complete if not (item.is_suspect or is_rolled_back(item, complete))]
+    if not counted:
+        return False
+    mirrors = max((item.history for item in complete), key=History.get_version).get_mirrors()
+    if len(mirrors) < 2 or any(i.is_writer() or i.is_complete(required_epoch + 1) for i in counted):
+        return True
+    return all(
+        any(item.host == host and item.history.sequence >= first_sequence for item in counted)
+        for host, first_sequence in mirrors
+    )
+
+
+class ReplicaSelection:
+    """Chooses, among a store and its mirrors, the replica from which a node continues in `epoch`.
+
+    A replica is *current* if it reaches `required_sequence` and was complete in `required_epoch`
+    or later. Without `needs_quorum`, any current replica suffices.
+    """
+
+    def __init__(
+        self, name: str, own: ReplicaState, epoch: int, required_epoch: int, required_sequence: int
+    ) -> None:
+        self.name = name
+        self.history = own.history
+        self.required_epoch = required_epoch
+        self.required_sequence = required_sequence
+        self.replicas = {OWN_REPLICA: own}  # by host
+        self.needs_quorum = required_epoch > NO_EPOCH
+        self._epoch = epoch
+
+    def add_replica(self, host: str, replica: ReplicaState) -> None:
+        """The change that began an epoch has judged the suspects, with evidence that is gone."""
+        is_suspect = replica.is_suspect and self.required_epoch == self._epoch
+        self.replicas[host] = replace(replica, is_suspect=is_suspect)
+
+    def can_skip_mirrors(self) -> bool:
+        """Return whether a store whose `RestoreGuard` has a version needs no comparison."""
+        has_served = self.required_epoch == self._epoch
+        return has_served and len(self.history.get_mirrors()) > 1 and self.can_continue()
+
+    def list_members(self, initial_members: list[Member]) -> list[Member]:
+        """Return the node's replicas, as far as the compared ones show them."""
+        newest = max((item.history for item in self.replicas.values()), key=History.get_version)
+        return (newest.members if newest.get_epoch() == self._epoch else []) or initial_members
+
+    def list_pending_hosts(
+        self, initial_members: list[Member], previous_hosts: list[str]
+    ) -> list[str]:
+        """Return the mirrors that must still be compared, and afterwards the one to be copied."""
+        hosts = [*previous_hosts, *(item.host for item in self.list_members(initial_members)[1:])]
+        if hosts := [host for host in hosts if host not in self.replicas]:
+            return hosts
+        source = self.select_source()
+        return [] if source is None or source == OWN_REPLICA else [source]
+
+    def is_store_rolled_back(self) -> bool:
+        own = self.replicas[OWN_REPLICA]
+        return own.is_complete(self.required_epoch) and is_rolled_back(own, self.replicas.values())
+
+    def has_current_replica(self) -> bool:
+        return any(map(self._is_current, self.replicas.values()))
+
+    def select_source(self) -> str | None:
+        """Return the host of the newest current replica, or None if there is no read quorum.
+
+        Raise DivergedError if that replica lacks confirmed frames of another one.
+        """
+        replicas = self.replicas
+        hosts = [host for host, replica in replicas.items() if self._is_current(replica)]
+        if not hosts:
+            return None
+        source = max(hosts, key=lambda host: replicas[host].history.get_version())
+        for host, replica in replicas.items():
+            names = map(self._describe_replica, (host, source))
+            check_replacement(replica.history, replicas[source].history, *names)
+        if self.needs_quorum and not has_read_quorum(replicas.values(), self.required_epoch):
+            return None
+        return source
+
+    def record_replacement(self, history: History) -> None:
+        """Record that the store is now a copy of the mirror that `select_source` returned."""
+        self.history = history
+        self.replicas[OWN_REPLICA] = ReplicaState(history, self.required_epoch, is_store=True)
+        self.needs_quorum = False
+
+    def can_continue(self) -> bool:
+        """Return whether the store is the source, or may be created empty."""
+        is_optional = (self.required_epoch, self.required_sequence) == (NO_EPOCH, 0)
+        return is_optional or self.select_source() == OWN_REPLICA
+
+    def _describe_replica(self, host: str) -> str:
+        return self.name if host == OWN_REPLICA else f"the mirror on host {host}"
+
+    def _is_current(self, replica: ReplicaState) -> bool:
+        has_sequence = replica.history.sequence >= self.required_sequence
+        return has_sequence and replica.is_complete(self.required_epoch)

@@ -1,0 +1,69 @@
+"""Detects that a replica was restored from a backup, by a record that is not on its disk."""
+
+import os
+import struct
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+from lighttime.plan.file_system import sync_path
+from lighttime.store.file_io import create_entry
+from lighttime.store.history import History
+
+_VERSION: Final = struct.Struct("<QQ")  # term and sequence number
+
+
+def is_suspect(history: History, synced_version: tuple[int, int] | None, is_disk_old: bool) -> bool:
+    """Return whether a replica may be a backup. `RestoreGuard` describes the parameters."""
+    if synced_version is None:
+        return is_disk_old
+    return (history.term, history.sequence) < synced_version
+
+
+class RestoreGuard:
+    """`version_path` is in shared memory. It exists once the replica has been compared with its
+    peers, and has the last frame that the replica has synced since.
+
+    `marker_path` is on the disk, and exists once any replica there was found restored. It stands
+    for those whose shared memory is lost, or which have not been compared yet.
+    """
+
+    def __init__(self, version_path: Path, marker_path: Path) -> None:
+        self._version_path = version_path
+        self._marker_path = marker_path
+        self._fd: int | None = None
+
+    def read_version(self) -> tuple[int, int] | None:
+        with suppress(FileNotFoundError, struct.error):
+            term, sequence = _VERSION.unpack(self._version_path.read_bytes())
+            return term, sequence
+        return None
+
+    def inspect_history(self, history: History) -> bool:
+        """Return `is_suspect` for a replica that no process writes, and mark a restored disk."""
+        result = is_suspect(history, self.read_version(), self._marker_path.exists())
+        if result and history.sequence:
+            self.mark_disk()
+        return result
+
+    def mark_disk(self) -> None:
+        """Call this before a restored replica catches up, which erases the evidence."""
+        mark_old_disk(self._marker_path)
+
+    def record_version(self, history: History) -> None:
+        if self._fd is None:
+            try:
+                self._fd = os.open(self._version_path, os.O_WRONLY | os.O_CREAT, 0o600)
+            except FileNotFoundError:  # the supervisor restarts all processes after a cleanup
+                return
+        os.pwrite(self._fd, _VERSION.pack(history.term, history.sequence), 0)
+
+    def close(self) -> None:
+        if self._fd is not None:
+            os.close(self._fd)
+            self._fd = None
+
+
+def mark_old_disk(marker_path: Path) -> None:
+    create_entry(marker_path, Path.touch)
+    sync_path(marker_path.parent)
