@@ -10,7 +10,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from lighttime.emulator.mirror import client, protocol, sessions
+from lighttime.emulator.mirror import client, link, protocol, sessions
 from lighttime.store import file_io
 from lighttime.store.disk import DiskStore
 from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
@@ -94,7 +94,8 @@ def test_repeated_copy_does_not_count_as_progress(host, tmp_path, monkeypatch, s
     directory, report_progress, counts = tmp_path / "store", Mock(), []
     create_large_store(host, directory, 2)
     shutil.rmtree(directory if side == "primary" else host.directory / "0")
-    track_copy = client._track_copy
+    module = client if side == "primary" else link
+    track_copy = module.track_copy
 
     def reset_first_copies(*arguments):
         yield from track_copy(*arguments)
@@ -102,7 +103,7 @@ def test_repeated_copy_does_not_count_as_progress(host, tmp_path, monkeypatch, s
         if len(counts) < 3:
             raise ConnectionResetError
 
-    monkeypatch.setattr(client, "_track_copy", reset_first_copies)
+    monkeypatch.setattr(module, "track_copy", reset_first_copies)
     with closing(host.create_store(directory, report_copy=report_progress)) as store:
         store.recover()
         store.commit(b"", b"", snapshot=False, wait=True)
@@ -115,14 +116,15 @@ def test_verification_by_the_mirror_counts_as_progress_once_per_stop(
 ):
     directory, report_progress, part_count = tmp_path / "store", Mock(), 3
     create_large_store(host, directory, part_count)
-    update_mirror, counts, stop_flag = client._update_mirror, [], Mock(return_value=False)
+    begin_session, counts, stop_flag = link.MirrorLink._begin_session, [], Mock(return_value=False)
 
     def record_session(*arguments):
-        counts.append(report_progress.call_count)
-        update_mirror(*arguments)
+        count = report_progress.call_count
+        begin_session(*arguments)
         report_progress.reset_mock()
+        counts.append(count)
 
-    monkeypatch.setattr(client, "_update_mirror", record_session)
+    monkeypatch.setattr(link.MirrorLink, "_begin_session", record_session)
     store = host.create_store(directory, report_copy=report_progress, is_stopping=stop_flag)
     with closing(store):
         store.recover()
@@ -149,9 +151,7 @@ def test_verification_of_a_store_counts_as_progress(host, tmp_path, monkeypatch,
     host.wait_for_session_exit()
     if is_restored:
         shutil.rmtree(directory)
-    update_mirror = client._update_mirror  # the next two lines exclude copied ranges and frames
-    monkeypatch.setattr(client, "_track_copy", lambda ranges, _: ranges)
-    monkeypatch.setattr(client, "_update_mirror", lambda *items: update_mirror(*items[:-1], Mock()))
+    monkeypatch.setattr(client, "track_copy", lambda ranges, _: ranges)  # excludes copied ranges
     options = {"report_progress": report_progress, "report_copy": report_progress}
     with closing(host.create_store(directory, **options)) as store:
         store.recover()
@@ -350,7 +350,7 @@ def test_full_disk_during_a_copy_to_the_mirror_is_named(tmp_path, monkeypatch):
 def test_mirror_moves_to_another_host(host, tmp_path):
     directory = tmp_path / "store"
     workload = create_damaged_store(lambda: host.create_store(directory), directory, "empty")
-    with closing(MirrorHost(tmp_path / "mirrors")) as new_host:
+    with closing(MirrorHost(tmp_path / "mirrors", name="new")) as new_host:
         with closing(new_host.create_store(directory, 1, [host.address])) as store:
             assert workload.verify_recovery(store)
         new_host.verify_mirror(workload, epoch=1)

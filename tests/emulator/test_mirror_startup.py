@@ -31,7 +31,7 @@ def test_retries_and_timeouts_grow_with_the_mirrors_of_a_host(monkeypatch):
             mirror.close()
 
     monkeypatch.setattr(mirror._closing, "wait", record_delay)
-    mirror.fetch_pieces([], pytest.fail)
+    mirror.fetch_pieces([(0, 1, 0)], pytest.fail)
     assert 2500 / min(delays) <= 400  # attempts per second
     assert len(set(delays)) == len(delays)
     assert min(timeouts) >= 2500 / 50

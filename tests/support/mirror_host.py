@@ -33,18 +33,19 @@ def list_child_pids(pid):
 
 
 class MirrorHost:
-    def __init__(self, directory, serve=serve_mirrors):
+    def __init__(self, directory, serve=serve_mirrors, name=HOST_NAME):
         self.serve = serve
         self.directory = directory
         self.socket_directory = Path(tempfile.mkdtemp())
         self.gateway = Gateway(self.socket_directory, KEY)
-        self.address = MirrorAddress(HOST_NAME, self.gateway.address)
+        self.address = MirrorAddress(name, self.gateway.address)
         self.start_server()
 
     def start_server(self, epoch=0):
         # A forked server would inherit the locks of open stores.
         self.server = multiprocessing.get_context("forkserver").Process(
-            target=self.serve, args=(self.socket_directory, self.directory, KEY, epoch, HOST_NAME)
+            target=self.serve,
+            args=(self.socket_directory, self.directory, KEY, epoch, self.address.host),
         )
         self.server.start()
 

@@ -52,17 +52,21 @@ def is_rolled_back(replica: ReplicaState, peers: Collection[ReplicaState]) -> bo
     return is_in_every_commit and any(p.history.confirmed_sequence > sequence for p in peers)
 
 
+def _find_newest(replicas: Collection[ReplicaState]) -> History:
+    return max((item.history for item in replicas), key=History.get_version)
+
+
 def has_read_quorum(replicas: Collection[ReplicaState], required_epoch: int) -> bool:
     """Return whether the newest of `replicas` has all confirmed frames.
 
-    An empty, outdated or restored replica does not count. One of an epoch after `required_epoch`
+    An empty, outdated or suspect replica does not count. One of an epoch after `required_epoch`
     suffices, because that epoch has recovered from a read quorum and confirmed nothing.
     """
     complete = [item for item in replicas if item.is_complete(required_epoch)]
-    counted = [item for item in complete if not (item.is_suspect or is_rolled_back(item, complete))]
+    counted = [item for item in complete if not item.is_suspect]
     if not counted:
         return False
-    mirrors = max((item.history for item in complete), key=History.get_version).get_mirrors()
+    mirrors = _find_newest(complete).get_mirrors()
     if len(mirrors) < 2 or any(i.is_writer() or i.is_complete(required_epoch + 1) for i in counted):
         return True
     return all(
@@ -101,15 +105,17 @@ class ReplicaSelection:
 
     def list_members(self, initial_members: list[Member]) -> list[Member]:
         """Return the node's replicas, as far as the compared ones show them."""
-        newest = max((item.history for item in self.replicas.values()), key=History.get_version)
+        newest = _find_newest(self.replicas.values())
         return (newest.members if newest.get_epoch() == self._epoch else []) or initial_members
 
     def list_pending_hosts(
-        self, initial_members: list[Member], previous_hosts: list[str]
+        self, initial_members: list[Member], previous_hosts: list[str], known_hosts: Collection[str]
     ) -> list[str]:
         """Return the mirrors that must still be compared, and afterwards the one to be copied."""
         hosts = [*previous_hosts, *(item.host for item in self.list_members(initial_members)[1:])]
-        if hosts := [host for host in hosts if host not in self.replicas]:
+        # A node of the previous epoch may have replaced a mirror after this epoch was planned.
+        hosts += [mirror.host for mirror in _find_newest(self.replicas.values()).get_mirrors()]
+        if hosts := [host for host in hosts if host in known_hosts and host not in self.replicas]:
             return hosts
         source = self.select_source()
         return [] if source is None or source == OWN_REPLICA else [source]
@@ -134,9 +140,12 @@ class ReplicaSelection:
         for host, replica in replicas.items():
             names = map(self._describe_replica, (host, source))
             check_replacement(replica.history, replicas[source].history, *names)
-        if self.needs_quorum and not has_read_quorum(replicas.values(), self.required_epoch):
-            return None
-        return source
+        states = [
+            replace(item, is_suspect=True) if is_rolled_back(item, replicas.values()) else item
+            for item in replicas.values()
+        ]
+        has_quorum = not self.needs_quorum or has_read_quorum(states, self.required_epoch)
+        return source if has_quorum else None
 
     def record_replacement(self, history: History) -> None:
         """Record that the store is now a copy of the mirror that `select_source` returned."""

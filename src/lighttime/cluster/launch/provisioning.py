@@ -34,7 +34,7 @@ from lighttime.cluster.placement.layout import (
     choose_mirror_host,
     strip_launcher_keys,
 )
-from lighttime.cluster.placement.mirrors import place_mirrored_nodes
+from lighttime.cluster.placement.mirrors import place_mirrored_nodes, place_second_mirrors
 from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
 from lighttime.cluster.remote.bootstrap import reach_daemons
@@ -100,7 +100,12 @@ def create_layout(
             node_hosts, mirror_hosts = place_mirrored_nodes(forecast, groups, weights)
         else:
             node_hosts = place_nodes(forecast, groups, weights)
-    return msgspec.structs.replace(layout, node_hosts=node_hosts, mirror_hosts=mirror_hosts)
+    return msgspec.structs.replace(
+        layout,
+        node_hosts=node_hosts,
+        mirror_hosts=mirror_hosts,
+        second_mirror_hosts=place_second_mirrors(node_hosts, mirror_hosts, len(hosts)),
+    )
 
 
 def _weigh_hosts(hosts: list[HostEntry], machines: list[Machine]) -> list[float]:
@@ -135,7 +140,8 @@ def check_machines(
     combined = PreflightResult()
     witness_hosts = list_recording_witnesses(layout)
     for index in sorted({*layout.list_replica_hosts(), *witness_hosts}):
-        session_counts = layout.mirror_hosts.count(index), witness_hosts.count(index)
+        mirror_count = (layout.mirror_hosts + layout.second_mirror_hosts).count(index)
+        session_counts = mirror_count, witness_hosts.count(index)
         estimate = model.estimate_nodes(layout.get_nodes(index), *session_counts)
         name = f"host {layout.get_host_name(index)}" if layout.hosts else "this machine"
         result = check_resources(estimate, machines[index], name)

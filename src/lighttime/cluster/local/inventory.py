@@ -4,18 +4,20 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.mirroring import create_guard
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.mirror.witness import get_witness_path
 from lighttime.migrations.host_files import derive_identities
 from lighttime.store.errors import StoreError
+from lighttime.store.history import History
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.layout import CURRENT_NAME, get_watermark_path, has_files, read_active_segment
 from lighttime.store.log_format import Frame
+from lighttime.store.quorum import ReplicaState
+from lighttime.store.restore_guard import is_suspect
 from lighttime.store.watermark import read_watermark
 
 
@@ -31,6 +33,15 @@ def _read_frames(directory: Path) -> list[Frame]:
         return read_active_segment(directory / CURRENT_NAME)[1].frames
     except (StoreError, OSError):
         return []
+
+
+def _read_history(directory: Path) -> History:
+    if not (frames := _read_frames(directory)):
+        return History()
+    incarnations = next((f.incarnations for f in reversed(frames) if f.incarnations), [])
+    members = next((f.members for f in reversed(frames) if f.members), [])
+    last = frames[-1]
+    return History(incarnations, last.term, last.sequence, last.confirmed_sequence, members)
 
 
 def _read_watermark_sequence(path: Path) -> int:
@@ -67,10 +78,9 @@ def read_replica_versions(state: HostState) -> list[ReplicaVersion]:
     assignment = state.read_assignment()
     versions = []
     for directory, identity in _list_replicas(state, assignment) if assignment else ():
-        if not (frames := _read_frames(directory)):
+        if not (history := _read_history(directory)).sequence:
             continue
-        epochs = [frame.incarnations[-1].epoch for frame in frames if frame.incarnations]
-        version = max([identity.epoch, *epochs]), frames[-1].term, frames[-1].sequence
+        version = max(identity.epoch, history.get_epoch()), history.term, history.sequence
         is_mirror = directory.parent == state.mirror_directory
         versions.append(ReplicaVersion(identity.node, is_mirror, version))
     return versions
@@ -83,7 +93,7 @@ def read_commit_extents(
     assignment = state.read_assignment()
     if assignment is None:
         return CommitExtents()
-    extents = CommitExtents({}, {}, {})
+    extents = CommitExtents(min_epoch, {}, {}, set())
     for node in range(len(assignment.layout.node_names)) if nodes is None else nodes:
         paths = (
             get_watermark_path(state.directory, node),
@@ -91,20 +101,34 @@ def read_commit_extents(
         )
         extents.acknowledged[node] = max(map(_read_watermark_sequence, paths))
     for directory, identity in _list_replicas(state, assignment):
-        is_selected = identity.node in extents.acknowledged and identity.epoch >= min_epoch
-        if is_selected and (frames := _read_frames(directory)):
-            node, frame = identity.node, frames[-1]
-            extents.stored[node] = max(frame.sequence, extents.stored.get(node, 0))
-            # A mirror cannot know whether its last frame under the clock was acknowledged.
-            is_mirror = directory.parent == state.mirror_directory
-            sequence = frame.confirmed_sequence
-            extents.confirmed[node] = max(sequence, extents.confirmed.get(node, 0))
-            sequence = frame.sequence if is_mirror and sequence else sequence
-            extents.acknowledged[node] = max(sequence, extents.acknowledged[node])
-    # The marker is created before a replica catches up, and deleted after the targets are written.
-    has_marker = state.old_disk_path.exists()
-    targets = state.read_catch_up_targets()
-    return replace(extents, catch_up_targets=targets, has_old_disk_marker=has_marker)
+        node, is_mirror = identity.node, directory.parent == state.mirror_directory
+        if node not in extents.acknowledged or identity.epoch < min_epoch:
+            continue
+        # The version never exceeds the log, and the marker precedes a catch-up.
+        version = create_guard(state, node, is_mirror=is_mirror).read_version()
+        if not (history := _read_history(directory)).sequence:
+            continue
+        is_old = is_suspect(history, version, state.old_disk_path.exists())
+        replica = ReplicaState(history, identity.epoch, identity.host, not is_mirror, is_old)
+        extents.replicas.setdefault(node, []).append(replica)
+        if version is None:
+            extents.unverified_nodes.add(node)
+        # A mirror cannot know whether its last frame under the clock was acknowledged.
+        sequence = history.confirmed_sequence
+        sequence = history.sequence if is_mirror and sequence else sequence
+        extents.acknowledged[node] = max(sequence, extents.acknowledged[node])
+    return extents
+
+
+def list_unverified_nodes(state: HostState, assignment: Assignment, min_epoch: int) -> list[int]:
+    """Like `CommitExtents.unverified_nodes`, without reading the logs."""
+    return [
+        identity.node
+        for directory, identity in _list_replicas(state, assignment)
+        for is_mirror in [directory.parent == state.mirror_directory]
+        if identity.epoch >= min_epoch
+        and create_guard(state, identity.node, is_mirror=is_mirror).read_version() is None
+    ]
 
 
 def _list_replicas(

@@ -1,4 +1,4 @@
-"""Finds outdated replicas by comparing the hosts' sequence numbers, without I/O.
+"""Decides from the hosts' replicas whether a disk is old and an epoch may begin, without I/O.
 
 Nodes may be running, so each caller reads a host after those with which it is compared.
 """
@@ -6,97 +6,75 @@ Nodes may be running, so each caller reads a host after those with which it is c
 from collections.abc import Collection
 
 import msgspec
+from msgspec.structs import replace
 
 from lighttime.cluster.placement.layout import Layout
-from lighttime.store.history import History
+from lighttime.store.identity import NO_EPOCH
+from lighttime.store.quorum import ReplicaState, has_read_quorum, is_rolled_back
 
 
 class CommitExtents(msgspec.Struct, frozen=True):
-    """By node: how far one host knows its log, as sequence numbers of frames."""
+    """By node: how far one host knows its log."""
 
-    stored: dict[int, int] = {}  # the last in its replicas
-    acknowledged: dict[int, int] = {}  # the last on which a client or a neighbor may rely
-    confirmed: dict[int, int] = {}  # the last that was durable on all replicas
-    catch_up_targets: dict[int, int] = {}  # see `compute_catch_up_targets`
-    has_old_disk_marker: bool = False  # see `needs_old_disk_marker`
+    min_epoch: int = NO_EPOCH
+    replicas: dict[int, list[ReplicaState]] = {}  # those that were complete in `min_epoch`
+    acknowledged: dict[int, int] = {}  # the last frame on which a client or a neighbor may rely
+    unverified_nodes: set[int] = set()  # their replicas have no version in a `RestoreGuard`
 
+    def get_sequence(self, node: int) -> int:
+        return max((item.history.sequence for item in self.replicas.get(node, [])), default=0)
 
-def needs_old_disk_marker(own: History, confirmed: int, min_epoch: int, target: int) -> bool:
-    """Return whether catching up with frame `confirmed` would erase the evidence of an old disk.
-
-    `own` is the replica's history, and `target` its catch-up target. The marker then stands for
-    that evidence until the host has read all its peers and recorded new targets.
-    """
-    is_complete = own.sequence > 0 and own.get_epoch() >= min_epoch
-    return is_complete and confirmed > max(own.sequence, target)
+    def has_suspects(self) -> bool:
+        return any(item.is_suspect for items in self.replicas.values() for item in items)
 
 
-def _has_old_disk(own: CommitExtents, others: Collection[CommitExtents]) -> bool:
-    """One replica that lacks a confirmed frame shows that all of its host's may be outdated."""
-    return own.has_old_disk_marker or any(
-        sequence > own.stored.get(node, sequence)
-        for item in others
-        for node, sequence in item.confirmed.items()
+def has_old_disk(own: CommitExtents, peers: Collection[CommitExtents]) -> bool:
+    """One restored replica shows that all unverified ones of its host may be backups."""
+    return own.has_suspects() or any(
+        is_rolled_back(replica, peer.replicas.get(node, []))
+        for node, replicas in own.replicas.items()
+        for replica in replicas
+        for peer in peers
     )
-
-
-def compute_catch_up_targets(
-    own: CommitExtents, peers: Collection[CommitExtents]
-) -> dict[int, int]:
-    """Return, by node, the frame that the host's replica must reach before it suffices alone.
-
-    Catching up destroys the evidence of an old disk, so the host first records these durably.
-    """
-    targets = dict(own.catch_up_targets)
-    for peer in peers if _has_old_disk(own, peers) else ():
-        for node, sequence in peer.stored.items():
-            targets[node] = max(sequence, targets.get(node, 0))
-    return targets
-
-
-def _list_suspect_nodes(own: CommitExtents, others: Collection[CommitExtents]) -> set[int]:
-    if _has_old_disk(own, others):
-        return set(own.stored)
-    targets = own.catch_up_targets
-    return {node for node, sequence in own.stored.items() if sequence < targets.get(node, 0)}
 
 
 def describe_outdated_store(
     layout: Layout, witnesses: dict[str, CommitExtents], sources: dict[str, CommitExtents]
 ) -> str:
-    """Return "" unless the nodes, continuing from `sources`, may undo what `witnesses` show.
+    """Return "" unless the nodes, continuing from `sources`, may undo a confirmed commit.
 
-    Both are by host name. A witness that is also a source is left to the nodes, which ask it.
+    Both are by host name. A witness that is also a source is left to the nodes, which ask it, and
+    so is a node of which no source has a replica.
     """
     for name in sorted(witnesses.keys() - sources.keys()):
         for node, sequence in witnesses[name].acknowledged.items():
-            if sequence > max((item.stored.get(node, 0) for item in sources.values()), default=0):
+            if sequence > max((item.get_sequence(node) for item in sources.values()), default=0):
                 return (
                     f"the hosts file omits {name}, which knows of later commits of node "
                     f"{layout.node_names[node]} than the listed hosts have; list it too"
                 )
+    min_epoch = max((item.min_epoch for item in sources.values()), default=NO_EPOCH)
+    holders: dict[int, list[tuple[str, ReplicaState]]] = {}
     for name, extents in sorted(sources.items()):
-        nodes = _list_suspect_nodes(extents, witnesses.values())
-        if nodes := nodes.difference(*(sources[other].stored for other in sources.keys() - {name})):
-            return (
-                f"host {name} has an old disk, and no other listed host has a copy of the store of "
-                f"node {layout.node_names[min(nodes)]}; list a host that has a current one, or use "
-                "`resume --force`"
-            )
+        is_old = has_old_disk(extents, witnesses.values())
+        for node, replicas in extents.replicas.items():
+            if is_old and node in extents.unverified_nodes:
+                replicas = [replace(replica, is_suspect=True) for replica in replicas]
+            holders.setdefault(node, []).extend((name, replica) for replica in replicas)
+    for node, items in sorted(holders.items()) if min_epoch > NO_EPOCH else ():
+        if not has_read_quorum([replica for _, replica in items], min_epoch):
+            return _describe_missing_quorum(layout.node_names[node], items)
     return ""
 
 
-def list_shared_nodes(layout: Layout, host: int, has_started: bool) -> dict[int, list[int]]:
-    """Return, by other host, the nodes of which both it and `host` have a replica.
-
-    The result is empty if no replica can be outdated, or if that is permitted.
-    """
-    shared_nodes: dict[int, list[int]] = {}
-    if layout.is_forced or not (has_started or layout.has_stores):
-        return shared_nodes
-    for node in range(len(layout.mirror_hosts)):
-        hosts = set(layout.get_replica_hosts(node))
-        hosts.update([] if has_started else layout.get_previous_mirrors(node))
-        for peer in sorted(hosts - {host}) if host in hosts else ():
-            shared_nodes.setdefault(peer, []).append(node)
-    return shared_nodes
+def _describe_missing_quorum(node_name: str, holders: list[tuple[str, ReplicaState]]) -> str:
+    remedy = "list a host that has a current one, or use `resume --force`"
+    if names := [name for name, replica in holders if replica.is_suspect]:
+        return (
+            f"host {names[0]} has an old disk, and no other listed host has a copy of the store of "
+            f"node {node_name} with all its commits; {remedy}"
+        )
+    return (
+        f"the mirror of node {node_name} on host {holders[0][0]} may lag, and the listed hosts "
+        f"have no copy of its store or of its other mirror; {remedy}"
+    )

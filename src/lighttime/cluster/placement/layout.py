@@ -1,4 +1,4 @@
-"""Which host runs each node of a run, and which host holds its mirror."""
+"""Which host runs each node of a run, and which hosts hold its mirrors."""
 
 from collections import Counter
 from typing import Annotated, Final, Literal
@@ -55,6 +55,8 @@ class Layout(msgspec.Struct, frozen=True):
     speed: float | None = None  # plan seconds per wall second; None is `--speed max`
     hosts: list[HostEntry] = []  # empty if the run uses only the launcher's machine
     mirror_hosts: list[int] = []  # empty if logs are not mirrored
+    # Empty with under three hosts. A node may replace either mirror; its log then names them.
+    second_mirror_hosts: list[int] = []
     previous_mirror_hosts: list[list[int]] = []
     epoch: int = 0  # raised whenever nodes move; processes of an earlier epoch are fenced
     epoch_id: str = ""  # random; empty without hosts
@@ -89,11 +91,21 @@ class Layout(msgspec.Struct, frozen=True):
         return [node for node, node_host in enumerate(self.node_hosts) if node_host == host]
 
     def list_replica_hosts(self) -> list[int]:
-        return sorted({*self.node_hosts, *self.mirror_hosts})
+        return sorted({*self.node_hosts, *self.mirror_hosts, *self.second_mirror_hosts})
 
     def get_replica_hosts(self, node: int) -> list[int]:
         """Return the host of the store of `node`, and then those of its mirrors."""
-        return [self.node_hosts[node], *self.mirror_hosts[node : node + 1]]
+        return [self.node_hosts[node], *self.get_mirrors(node)]
+
+    def get_mirrors(self, node: int) -> list[int]:
+        """Return the hosts of the mirrors with which `node` begins this epoch."""
+        return [*self.mirror_hosts[node : node + 1], *self.second_mirror_hosts[node : node + 1]]
+
+    def list_spare_hosts(self, node: int) -> list[int]:
+        """Return the hosts that may replace a mirror of `node`, in its order of preference."""
+        worker_count = sum(not host.voter_only for host in self.hosts)
+        hosts = list_mirror_candidates(node, self.node_hosts[node], worker_count)
+        return [h for h in hosts if self.second_mirror_hosts and h not in self.get_mirrors(node)]
 
     def get_previous_mirrors(self, node: int) -> list[int]:
         return self.previous_mirror_hosts[node] if self.previous_mirror_hosts else []
@@ -154,9 +166,30 @@ class Assignment(msgspec.Struct, frozen=True):
         return self.layout.get_nodes(self.host)
 
 
+def list_mirror_candidates(node: int, host: int, host_count: int) -> list[int]:
+    """Return the hosts other than `host`, in an order that spreads its nodes' mirrors.
+
+    The last host left mirrors itself.
+    """
+    count = max(1, host_count - 1)
+    return [(host + 1 + (node + index) % count) % host_count for index in range(count)]
+
+
 def choose_mirror_host(node: int, host: int, host_count: int) -> int:
-    """Spread the mirrors of `host` over all other hosts. The last host left mirrors itself."""
-    return (host + 1 + node % max(1, host_count - 1)) % host_count
+    return list_mirror_candidates(node, host, host_count)[0]
+
+
+def _relocate_mirrors(
+    candidates: list[int], kept: list[int], holders: list[int], idle_hosts: set[int]
+) -> list[int]:
+    """Return up to two of `candidates`, preferably of `holders` and then of the `kept` mirrors.
+
+    One of `idle_hosts` takes the second mirror if it leads `candidates`, which gives it a share.
+    """
+    hosts = sorted(candidates, key=lambda host: (host not in holders, host not in kept))[:2]
+    if len(hosts) == 2 and candidates[0] in idle_hosts.difference(hosts):
+        hosts[1] = candidates[0]
+    return hosts
 
 
 def relocate_nodes(
@@ -188,19 +221,26 @@ def relocate_nodes(
         holders[0] if holders and targets[host] not in holders else targets[host]
         for host, holders in zip(layout.node_hosts, store_holders, strict=True)
     ]
-    mirror_hosts, previous_mirror_hosts = [], []
-    for node, old_mirror in enumerate(layout.mirror_hosts):
-        mirror = kept.get(old_mirror)
-        if mirror is None or mirror == node_hosts[node]:
-            mirror = choose_mirror_host(node, node_hosts[node], len(indexes))
-        mirror_hosts.append(mirror)
-        previous_mirror_hosts.append([host for host in mirror_holders[node] if host != mirror])
+    idle_hosts = set(indexes.values()).difference(map(kept.get, layout.list_replica_hosts()))
+    mirrors = [
+        _relocate_mirrors(
+            list_mirror_candidates(node, node_hosts[node], len(indexes)),
+            [kept[host] for host in layout.get_mirrors(node) if host in kept],
+            mirror_holders[node],
+            idle_hosts,
+        )
+        for node in range(len(layout.mirror_hosts))
+    ]
     return msgspec.structs.replace(
         layout,
         hosts=hosts,
         node_hosts=node_hosts,
-        mirror_hosts=mirror_hosts,
-        previous_mirror_hosts=previous_mirror_hosts,
+        mirror_hosts=[item[0] for item in mirrors],
+        second_mirror_hosts=[host for item in mirrors for host in item[1:]],
+        previous_mirror_hosts=[
+            [host for host in holders if host not in item]
+            for item, holders in zip(mirrors, mirror_holders, strict=False)
+        ],
         had_witnessed_mirrors=layout.had_witnessed_mirrors
         or (layout.mirror_hosts == layout.node_hosts and len(layout.hosts) > 1),
     )

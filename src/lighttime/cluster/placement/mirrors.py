@@ -7,6 +7,7 @@ mirrors get hosts without nodes as far as the other hosts have capacity to spare
 
 from typing import Final
 
+from lighttime.cluster.placement.layout import list_mirror_candidates
 from lighttime.cluster.placement.nodes import MAX_IMBALANCE, place_nodes
 from lighttime.emulator.load_forecast import LoadForecast
 
@@ -48,3 +49,20 @@ def place_mirrored_nodes(
         candidates[host][node % len(candidates[host])] for node, host in enumerate(node_hosts)
     ]
     return node_hosts, mirror_hosts
+
+
+def place_second_mirrors(
+    node_hosts: list[int], mirror_hosts: list[int], host_count: int
+) -> list[int]:
+    """Return the host of each node's second mirror, or nothing with under three hosts.
+
+    Hosts with first mirrors are preferred, so that the host of a bottleneck group gets none.
+    """
+    used_hosts = set(mirror_hosts)
+    return [
+        min(
+            (h for h in list_mirror_candidates(node, node_hosts[node], host_count) if h != first),
+            key=lambda host: host not in used_hosts,
+        )
+        for node, first in enumerate(mirror_hosts if host_count > 2 else [])
+    ]

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from lighttime.emulator.mirror import protocol
 from lighttime.emulator.mirror.link import LinkContext
-from lighttime.emulator.mirror.link_set import LinkSet, MirrorStatus
+from lighttime.emulator.mirror.link_set import LinkSet
 from lighttime.emulator.mirror.protocol import send_message
 from lighttime.emulator.mirror.requests import (
     SessionProgress,
@@ -22,6 +22,7 @@ from lighttime.emulator.mirror.requests import (
     track_copy,
 )
 from lighttime.emulator.mirror.sessions import Connector, MirrorAddress, SessionClient
+from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.store.history import History
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Member, Piece
@@ -74,7 +75,7 @@ class MirrorClient(SessionClient):
         self._report_status = report_status
         self._report_progress = report_progress
         self._is_stopping = is_stopping
-        self._members: list[Member] = []
+        self._members = self._initial_members
         self._awaited_hosts: list[str] = []
         self._links: LinkSet | None = None
         # A replica lacks these, and the other one may only have been unable to read them.
@@ -189,7 +190,9 @@ class MirrorClient(SessionClient):
         return guard.read_version() is not None and selection.can_skip_mirrors()
 
     def _list_pending_hosts(self, state: RecoveryState) -> list[str]:
-        return state.selection.list_pending_hosts(self._initial_members, self._previous_hosts)
+        return state.selection.list_pending_hosts(
+ self._initial_members, self._previous_hosts, self._addresses
+)
 
     def _compare_mirror(
         self,

@@ -8,10 +8,9 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Final
 
-import msgspec
-
 from lighttime.emulator.mirror.link import LinkContext, MirrorLink
 from lighttime.emulator.mirror.sessions import MirrorAddress
+from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.store.log_format import Frame, Piece
 
 # Durations are counts of checks, because a deadline would expire while the process is paused.
@@ -21,14 +20,6 @@ _DRAIN_TIMEOUT_SECONDS: Final = 2.0
 _DRAIN_POLL_SECONDS: Final = 0.002
 
 _logger: Final = logging.getLogger(__name__)
-
-
-class MirrorStatus(msgspec.Struct, frozen=True):
-    """The default means that all mirrors of a node keep up."""
-
-    error: str = ""  # why its sessions keep failing, if it can neither recover nor commit
-    awaited_hosts: list[str] = []  # it cannot continue without one of them
-    lags: dict[str, str] = {}  # by host: why that mirror is behind, while another one commits
 
 
 @dataclass(eq=False)

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from typing import Final, NamedTuple, TypeVar
 
 from lighttime.emulator.mirror import protocol
+from lighttime.plan.directory_pin import resolve_pinned_paths
 from lighttime.store import file_io
 from lighttime.store.errors import DiskFullError, FencedError, StoreError
 from lighttime.transport.backoff import Backoff
@@ -92,7 +93,7 @@ class SessionClient:
                 run_session(connection)
             return True
         except OSError as error:
-            reason = f"{address.gateway[0]} port {address.gateway[1]}: {error}"
+            reason = resolve_pinned_paths(f"{address.gateway[0]} port {address.gateway[1]}: {error}")
             server_error = error if isinstance(error, ServerError) else None
         self._has_server_failed = server_error is not None and not server_error.full_disk_error
         self.last_error = reason

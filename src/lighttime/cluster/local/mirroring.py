@@ -1,0 +1,36 @@
+"""What a host keeps of its replicas and its nodes' mirrors in shared memory."""
+
+import contextlib
+from typing import Final
+
+from lighttime.cluster.durable_files import read_record, write_record
+from lighttime.cluster.local.host_state import HostState
+from lighttime.emulator.mirror.status import MirrorStatus
+from lighttime.store.restore_guard import RestoreGuard
+
+_STATUS_DIRECTORY_NAME: Final = "mirror-status"
+
+
+def create_guard(state: HostState, node: int, *, is_mirror: bool) -> RestoreGuard:
+    name = f"{'mirror' if is_mirror else 'store'}-{node}.version"
+    return RestoreGuard(state.runtime_directory / name, state.old_disk_path)
+
+
+def record_mirror_status(state: HostState, node: int, status: MirrorStatus) -> None:
+    path = state.runtime_directory / _STATUS_DIRECTORY_NAME / f"{node}.json"
+    with contextlib.suppress(OSError):  # the node's log has the errors too
+        if status == MirrorStatus():
+            path.unlink(missing_ok=True)
+        else:
+            path.parent.mkdir(exist_ok=True)
+            write_record(path, status, sync=False)
+
+
+def read_mirror_statuses(state: HostState) -> dict[int, MirrorStatus]:
+    """Return, by live node, each status other than the default."""
+    statuses = {}
+    for path in (state.runtime_directory / _STATUS_DIRECTORY_NAME).glob("[0-9]*.json"):
+        node = int(path.stem)
+        if state.get_node_lock(node).get_holder() and (status := read_record(path, MirrorStatus)):
+            statuses[node] = status
+    return statuses
