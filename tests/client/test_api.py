@@ -17,7 +17,7 @@ from lighttime.client import (
     upload,
 )
 from lighttime.client.connection import NodeConnection
-from lighttime.client.endpoints import connect_to_node, read_run_identity
+from lighttime.client.endpoints import NodeLocator, read_run_identity
 from lighttime.emulator import client_protocol
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config_files import save_run_config
@@ -226,7 +226,7 @@ def test_node_answers_mutated_requests(client):
     reply_types = set()
     run_id = read_run_identity(client.run_directory).run_id
     hello = client_protocol.Hello(client_protocol.PROTOCOL_VERSION, run_id, 0, 1, b"id", 1)
-    with connect_to_node(client.run_directory, 1) as connection:
+    with NodeLocator(client.run_directory, 1).connect_node() as connection:
         connection.send(client_protocol.encode_message(hello))
         connection.receive()
         for _ in range(1500):

@@ -21,7 +21,7 @@ from lighttime.client import (
     endpoints,
 )
 from lighttime.client.connection import NodeConnection
-from lighttime.client.endpoints import connect_to_node, read_endpoints, read_run_identity
+from lighttime.client.endpoints import NodeLocator, read_endpoints, read_run_identity
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.emulator.client_protocol import (
@@ -56,7 +56,7 @@ def create_hello(run, connection_number, client_id):
 
 def open_greeted_connection(run, connection_number, client_id):
     run.wait_for_nodes("earth")
-    connection = connect_to_node(run.directory, EARTH)
+    connection = NodeLocator(run.directory, EARTH).connect_node()
     connection.set_timeout(TIMEOUT_S)
     hello = create_hello(run, connection_number, client_id)
     assert hello.is_served_by(exchange_messages(connection, hello))
@@ -96,7 +96,7 @@ def test_late_request_on_an_abandoned_connection_has_no_effect(
 
 def test_late_greeting_does_not_end_a_later_connection(live_run, endpoint):
     with open_greeted_connection(live_run, 2, endpoint.encode()) as current:
-        with connect_to_node(live_run.directory, EARTH) as late, pytest.raises(ConnectionError):
+        with NodeLocator(live_run.directory, EARTH).connect_node() as late, pytest.raises(ConnectionError):
             exchange_messages(late, create_hello(live_run, 1, endpoint.encode()))
         request = Receive("bundles", get_service(endpoint), 0, 1, 0)
         assert exchange_messages(current, request) == Entries(0, frame=ANY)
@@ -106,7 +106,7 @@ def test_late_greeting_does_not_end_a_later_connection(live_run, endpoint):
 def test_node_serves_no_request_that_was_made_for_another(live_run, endpoint, change):
     live_run.wait_for_nodes("earth")
     hello = msgspec.structs.replace(create_hello(live_run, 1, b"id"), **change)
-    with connect_to_node(live_run.directory, EARTH) as connection:
+    with NodeLocator(live_run.directory, EARTH).connect_node() as connection:
         assert not hello.is_served_by(exchange_messages(connection, hello))
         assert isinstance(exchange_messages(connection, create_submit_request(endpoint)), Failure)
 

@@ -7,11 +7,11 @@ from lighttime.plan.errors import InputError
 
 def test_client_waits_for_a_missing_directory_while_the_run_is_starting(tmp_path, monkeypatch):
     marker = create_start_marker(tmp_path / "run")
-    retry_times = []
+    backoffs = []
 
-    def close_marker_at_third_retry(start_time):
-        retry_times.append(start_time)
-        if len(retry_times) == 3:
+    def close_marker_at_third_retry(backoff):
+        backoffs.append(backoff)
+        if len(backoffs) == 3:
             marker.close()
 
     monkeypatch.setattr(api, "DIRECTORY_TIMEOUT_SECONDS", 0)
@@ -19,7 +19,7 @@ def test_client_waits_for_a_missing_directory_while_the_run_is_starting(tmp_path
     monkeypatch.chdir(tmp_path)
     with marker, pytest.raises(InputError, match="not a run directory"):
         Client("run")
-    assert len(retry_times) == 3
+    assert len(backoffs) == 3
 
 
 def test_timeout_applies_to_a_starting_run(tmp_path):

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Final, Self
 from weakref import WeakValueDictionary
 
-from lighttime.client.connection import NodeConnection, sleep_before_retry
+from lighttime.client.connection import NodeConnection, create_backoff, sleep_before_retry
 from lighttime.client.conversion import Converter
 from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, read_run_identity
 from lighttime.client.mailbox_connection import MailboxConnection
@@ -36,23 +36,24 @@ DIRECTORY_TIMEOUT_SECONDS: Final = 10.0
 
 
 def _wait_for_path(path: Path, start_time: float, timeout: float) -> bool:
+    backoff = create_backoff()
     while not path.exists():
         if time.monotonic() - start_time >= timeout:
             return False
-        sleep_before_retry(start_time)
+        sleep_before_retry(backoff)
     return True
 
 
 def _wait_for_run(run_directory: Path, timeout: float) -> tuple[str, RunConfig]:
     """Wait until the paced run in `run_directory` has endpoints, and return its ID and input."""
-    start_time = time.monotonic()
+    start_time, backoff = time.monotonic(), create_backoff()
     input_directory = run_directory / "input"
     _wait_for_path(input_directory, start_time, min(timeout, DIRECTORY_TIMEOUT_SECONDS))
     timeout_error = InputError(f"{run_directory}: the run did not start within {timeout:g} s")
     while is_run_starting(run_directory) and not input_directory.exists():
         if time.monotonic() - start_time >= timeout:
             raise timeout_error
-        sleep_before_retry(start_time)
+        sleep_before_retry(backoff)
     if not input_directory.exists():
         raise InputError(f"{run_directory}: not a run directory; it has no input directory")
     input_path = input_directory / "replay.json"

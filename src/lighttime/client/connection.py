@@ -1,4 +1,4 @@
-"""A connection to one node that outlasts the node's restarts."""
+"""A connection to one node that outlasts the node's restarts, and follows it to other hosts."""
 
 import contextlib
 import os
@@ -12,7 +12,7 @@ from weakref import WeakSet
 
 from msgspec import DecodeError
 
-from lighttime.client.endpoints import RunEndedError, connect_to_node, read_run_identity
+from lighttime.client.endpoints import NodeLocator, RunEndedError, read_run_identity
 from lighttime.client.errors import NodeUnreachableError, create_error
 from lighttime.client.store_version import format_store_version
 from lighttime.emulator.client_protocol import (
@@ -29,21 +29,26 @@ from lighttime.emulator.client_protocol import (
 )
 from lighttime.plan.errors import InputError
 from lighttime.store.interface import NO_FRAME, Buffer, FrameId
+from lighttime.transport.backoff import Backoff
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import AuthenticationError
 
 MIN_RETRY_SECONDS: Final = 0.002
 MAX_RETRY_SECONDS: Final = 0.1
 EPOCH_CHECK_SECONDS: Final = 1.0
+# After this long without a reply, the node is also sought on the other hosts.
+SEARCH_DELAY_SECONDS: Final = MAX_WAIT_SECONDS + 0.5
 
 ReplyT = TypeVar("ReplyT", bound=Reply)
 ResultT = TypeVar("ResultT")
 
 
-def sleep_before_retry(start_time: float) -> None:
-    """Sleep for a tenth of the time since `start_time`, within the retry limits."""
-    elapsed = time.monotonic() - start_time
-    time.sleep(min(MAX_RETRY_SECONDS, max(MIN_RETRY_SECONDS, elapsed / 10)))
+def create_backoff() -> Backoff:
+    return Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
+
+
+def sleep_before_retry(backoff: Backoff) -> None:
+    time.sleep(backoff.draw_delay())
 
 
 class NodeConnection:
@@ -74,7 +79,8 @@ class NodeConnection:
         self._client_id = os.urandom(16)
         self._connection_count = 0
         self._connection: BlockingConnection | None = None
-        self._epoch = 0  # of the connected node
+        self._locator = NodeLocator(run_directory, node)
+        self._epoch = 0  # the latest in which the node is known to have run
         self._epoch_check_time = 0.0
         self._unanswered: deque[tuple[Buffer, ...]] = deque()
         _CONNECTIONS.add(self)
@@ -143,11 +149,13 @@ class NodeConnection:
             connection.shutdown()
         with self._lock:
             self._disconnect()
+            self._locator.close()
 
     def detach_from_parent(self) -> None:
         """In a forked child, become another client, and leave the socket to the parent."""
         self._lock = threading.RLock()
         self._client_id = os.urandom(16)
+        self._locator = NodeLocator(self._run_directory, self._node)
         self._unanswered.clear()
         self._disconnect()
 
@@ -175,7 +183,7 @@ class NodeConnection:
         )
 
     def _retry_operation(self, operation: Callable[[], ResultT]) -> ResultT:
-        start_time = time.monotonic()
+        start_time, backoff = time.monotonic(), create_backoff()
         while True:
             self._check_open()
             try:
@@ -192,10 +200,11 @@ class NodeConnection:
                         f"node {self._node_name} did not answer within {self.timeout:g} s "
                         f"({error}); see `lighttime status`"
                     ) from error
-            sleep_before_retry(start_time)
+            sleep_before_retry(backoff)
 
     def _wait_for_message(self, connection: BlockingConnection) -> memoryview:
-        deadline = time.monotonic() + self.timeout + MAX_WAIT_SECONDS
+        start_time = time.monotonic()
+        deadline = start_time + self.timeout + MAX_WAIT_SECONDS
         while True:
             self._check_open()
             self._check_epoch()
@@ -204,6 +213,23 @@ class NodeConnection:
                 return connection.receive_view()
             if time.monotonic() >= deadline:
                 raise TimeoutError("timed out")
+            if time.monotonic() - start_time >= SEARCH_DELAY_SECONDS:
+                self._check_other_hosts()
+
+    def _check_other_hosts(self) -> None:
+        """Leave a node that a failover has replaced. A destroyed host closes no connection."""
+        found = reply = None
+        with contextlib.suppress(OSError, InputError, DecodeError):
+            if found := self._locator.poll_other_hosts():
+                with found[1] as connection:
+                    connection.set_timeout(EPOCH_CHECK_SECONDS)
+                    node = (self._run_id, self._epoch + 1, self._node)
+                    hello = Hello(PROTOCOL_VERSION, *node, os.urandom(16))
+                    connection.send(encode_message(hello))
+                    reply, _ = decode_message(connection.receive_view(), REPLY_DECODER)
+        if found and isinstance(reply, Hello) and hello.is_served_by(reply):
+            self._locator.address, self._epoch = found[0], reply.epoch
+            raise ConnectionAbortedError(f"epoch {reply.epoch} has moved the node")
 
     def _check_epoch(self) -> None:
         """Leave a node that `resume` has replaced. It answers all that needs no commit."""
@@ -217,8 +243,8 @@ class NodeConnection:
             raise ConnectionAbortedError(f"epoch {epoch} has replaced epoch {self._epoch}")
 
     def _reconnect(self) -> BlockingConnection:
-        self._epoch = self._read_epoch()
-        self._connection = connection = connect_to_node(self._run_directory, self._node)
+        self._epoch = max(self._epoch, self._read_epoch())
+        self._connection = connection = self._locator.connect_node()
         try:
             connection.set_timeout(self.timeout + MAX_WAIT_SECONDS)
             self._exchange_greetings(connection)

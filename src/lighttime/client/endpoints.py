@@ -1,11 +1,14 @@
 """`RUN/endpoints.json`, which says how a client reaches each node of a run."""
 
 import os
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Final, Literal, TypeVar
 
 import msgspec
 
+from lighttime.client.dialer import Dialer, HostAddress
 from lighttime.emulator.client_protocol import CLIENT_SERVICE_PREFIX, get_client_socket_path
 from lighttime.plan.errors import InputError
 from lighttime.transport.blocking import BlockingConnection, open_connection
@@ -19,6 +22,9 @@ MANIFEST_FILE_NAME: Final = "run.json"
 # Has one file per mailbox, with the last number acknowledged since the run's end.
 ACKNOWLEDGED_DIRECTORY_NAME: Final = "acknowledged"
 UNKNOWN_MARKER_NAME: Final = "unknown"  # exists there if another run directory has those files
+
+# The node's last known host is tried alone for this long, and then beside the other hosts.
+_HEAD_START_SECONDS: Final = 0.25
 
 RecordT = TypeVar("RecordT")
 
@@ -34,9 +40,16 @@ class Endpoints(msgspec.Struct, frozen=True):
     key_file: str = ""
 
 
+class _Host(msgspec.Struct, frozen=True):
+    address: str
+    port: int
+
+
 class RunIdentity(msgspec.Struct, frozen=True):
     run_id: str
     epoch: int = 0
+    hosts: list[_Host] = []
+    lost_hosts: list[_Host] = []
 
 
 class _Manifest(msgspec.Struct, frozen=True):
@@ -82,17 +95,58 @@ def _connect_local_node(
     return BlockingConnection(stream)
 
 
-def connect_to_node(run_directory: Path, node_index: int) -> BlockingConnection:
-    """Open a message connection to a node's client socket.
+class NodeLocator:
+    """Connects to a node's client socket, on whichever of the run's hosts it runs.
 
-    OSError means that the node is starting, restarting or unreachable, and that the call may be
-    retried. Each call reads the file again, so a retry follows a node that `resume` has moved.
+    Without a launcher, the run directory does not learn that a failover has moved the node.
     """
-    endpoints = read_endpoints(run_directory)
-    if endpoints.has_ended:
-        raise RunEndedError(f"{run_directory}: the run has ended")
-    if endpoints.socket_directory is not None:
-        return _connect_local_node(run_directory, Path(endpoints.socket_directory), node_index)
-    key = read_key(Path(endpoints.key_file))
-    route = create_route(key, endpoints.run_id, f"{CLIENT_SERVICE_PREFIX}{node_index}")
-    return open_connection(endpoints.daemon_addresses[node_index], key, route=route)
+
+    def __init__(self, run_directory: Path, node_index: int) -> None:
+        self._run_directory = run_directory
+        self._node_index = node_index
+        self._dialer = Dialer()
+        self._recorded_address: HostAddress | None = None  # in the run directory
+        self.address: HostAddress | None = None  # at which the node was last found
+
+    def connect_node(self) -> BlockingConnection:
+        """OSError means that the node is starting, restarting or unreachable, and may be retried."""
+        endpoints = read_endpoints(self._run_directory)
+        if endpoints.has_ended:
+            raise RunEndedError(f"{self._run_directory}: the run has ended")
+        if endpoints.socket_directory is not None:
+            directory = Path(endpoints.socket_directory)
+            return _connect_local_node(self._run_directory, directory, self._node_index)
+        address = endpoints.daemon_addresses[self._node_index]
+        if address == self._recorded_address:
+            address = self.address or address
+        self._recorded_address = endpoints.daemon_addresses[self._node_index]
+        dial = partial(self._dialer.dial_addresses, timeout=_HEAD_START_SECONDS)
+        connect = self._create_connector(endpoints)
+        found = dial([address], connect) or dial([address, *self._list_addresses()], connect)
+        if found is None:
+            self.address = address
+            raise self._dialer.get_error(address)
+        self.address, connection = found
+        return connection
+
+    def poll_other_hosts(self) -> tuple[HostAddress, BlockingConnection] | None:
+        """Return a connection to the node on another host, which an earlier call has begun."""
+        if self.address is None:
+            return None
+        addresses = [address for address in self._list_addresses() if address != self.address]
+        connect = self._create_connector(read_endpoints(self._run_directory))
+        return self._dialer.dial_addresses(addresses, connect, 0)
+
+    def close(self) -> None:
+        self._dialer.close()
+
+    def _list_addresses(self) -> list[HostAddress]:
+        identity = read_run_identity(self._run_directory)
+        return [(host.address, host.port) for host in (*identity.hosts, *identity.lost_hosts)]
+
+    def _create_connector(
+        self, endpoints: Endpoints
+    ) -> Callable[[HostAddress], BlockingConnection]:
+        key = read_key(Path(endpoints.key_file))
+        route = create_route(key, endpoints.run_id, f"{CLIENT_SERVICE_PREFIX}{self._node_index}")
+        return partial(open_connection, key=key, route=route)

@@ -3,7 +3,7 @@
 import time
 from typing import TYPE_CHECKING
 
-from lighttime.client.connection import NodeConnection, sleep_before_retry
+from lighttime.client.connection import NodeConnection, create_backoff, sleep_before_retry
 from lighttime.client.endpoints import RunEndedError, read_endpoints
 from lighttime.client.errors import NodeUnreachableError, create_error
 from lighttime.emulator.client_protocol import Entries, Failure, MailboxRequest, Receive
@@ -51,7 +51,7 @@ class MailboxConnection(NodeConnection):
     def _open_ended_node(self, request: MailboxRequest) -> "EndedNode":
         from lighttime.client.ended_mailbox import EndedNode  # imports Numba
 
-        start_time = time.monotonic()
+        start_time, backoff = time.monotonic(), create_backoff()
         while not self._has_run_ended():
             self._check_open()
             if time.monotonic() - start_time >= self.timeout:
@@ -59,7 +59,7 @@ class MailboxConnection(NodeConnection):
                     f"node {self._node_name} has reached the plan's end, but the run did not close "
                     f"within {self.timeout:g} s; receive again after `lighttime resume`"
                 )
-            sleep_before_retry(start_time)
+            sleep_before_retry(backoff)
         node = EndedNode(self._run_directory, self._node, self._node_name)
         node.claim_mailbox(request.kind, request.service)
         return node

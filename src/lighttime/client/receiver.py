@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from typing import Final, Generic, Self, TypeVar
 
-from lighttime.client.connection import sleep_before_retry
+from lighttime.client.connection import create_backoff, sleep_before_retry
 from lighttime.client.endpoints import RunEndedError
 from lighttime.client.errors import CorruptPayloadError, EndpointBusyError, NodeDownError
 from lighttime.client.mailbox_connection import MailboxConnection
@@ -124,7 +124,7 @@ class Receiver(Generic[ItemT]):
     def _call_node(self, request: MailboxRequest) -> tuple[Entries, memoryview]:
         if self._connection.is_closed:
             raise ValueError("the receiver is closed")
-        start_time = time.monotonic()
+        start_time, backoff = time.monotonic(), create_backoff()
         while True:
             try:
                 with self._track_call():
@@ -134,7 +134,7 @@ class Receiver(Generic[ItemT]):
                 timeout = BUSY_TIMEOUT_SECONDS if is_busy else self._connection.timeout
                 if time.monotonic() - start_time >= timeout:
                     raise
-                sleep_before_retry(start_time)
+                sleep_before_retry(backoff)
             else:
                 self.acknowledged_number = entries.acknowledged_number
                 return entries, payloads

@@ -1,0 +1,170 @@
+"""A store with two mirrors, which commits on either."""
+
+import os
+import shutil
+import signal
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import pytest
+
+from lighttime.emulator.mirror import link
+from lighttime.emulator.mirror.client import MirrorClient
+from lighttime.emulator.mirror.status import MirrorStatus
+from lighttime.store.disk import DiskStore
+from lighttime.store.errors import StoreError
+from lighttime.store.identity import NO_EPOCH, ReplicaIdentity
+from lighttime.store.ledger_archive import read_ledger_chunks
+from tests.support.cluster import wait_until
+from tests.support.mirror_faults import SLOW_SYNC_SECONDS, create_guard, serve_faulty_mirrors
+from tests.support.mirror_host import KEY, MirrorHost, list_child_pids
+from tests.support.stores import Workload
+
+
+class Replicas:
+    """The store on host a begins with mirrors on b and c, and d is a spare."""
+
+    def __init__(self, directory, hosts):
+        self.directory, self.hosts = directory, hosts
+        self.status = MirrorStatus()
+        self.workload = Workload(1)
+
+    def create_store(self, name="a", required_epoch=0, **options):
+        b, c, d = (host.address for host in self.hosts.values())
+        client = MirrorClient(
+            *([b, c], KEY, "run", 0, 0),
+            host="a",
+            spare_addresses=[d],
+            guard=create_guard(self.directory / name),
+            report_status=lambda status: setattr(self, "status", status),
+            **options,
+        )
+        identity = ReplicaIdentity("run", 0, "a", 0)
+        return DiskStore(
+            self.directory / name,
+            replicator=client,
+            identity=identity,
+            required_epoch=required_epoch,
+        )
+
+    def open_new_store(self, **options):
+        store = self.create_store(required_epoch=NO_EPOCH, **options)
+        store.recover()
+        self.workload.run_steps(store, 5)
+        self.workload.commit_record(store)
+        self.wait_for_mirrors("bc")
+        return closing(store)
+
+    def commit_steps(self, store, step_count):
+        self.workload.run_steps(store, step_count)
+        self.workload.commit_record(store)
+
+    def wait_for_mirrors(self, names):
+        def has_all_rows(name):
+            try:
+                return b"".join(read_ledger_chunks(self.directory / name / "0")) == rows
+            except (OSError, StoreError):  # it is being copied
+                return False
+
+        rows = self.workload.rows
+        wait_until(lambda: all(map(has_all_rows, names)), "the mirrors have caught up")
+
+    def verify_recovery(self, name):
+        with closing(self.create_store(name)) as store:
+            self.workload.verify_recovery(store)
+
+    def set_fault(self, name, fault, is_active):
+        host = self.hosts[name]
+        if fault == "dead":
+            host.start_server() if not is_active else host.kill_server()
+        elif fault == "paused":
+            for pid in list_child_pids(host.server.pid):
+                os.kill(pid, signal.SIGSTOP if is_active else signal.SIGCONT)
+        else:
+            path = Path(f"{host.directory}.{fault}")
+            path.touch() if is_active else path.unlink()
+
+
+@pytest.fixture
+def replicas(tmp_path):
+    with ExitStack() as stack:
+        hosts = {name: MirrorHost(tmp_path / name, serve_faulty_mirrors, name) for name in "bcd"}
+        for host in hosts.values():
+            stack.callback(host.close)
+        yield Replicas(tmp_path, hosts)
+
+
+@pytest.mark.parametrize(
+    ("fault", "reason"),
+    [("dead", "port"), ("paused", "does not answer"), ("slow", "slow"), ("full", "is full")],
+)
+def test_faulty_mirror_delays_no_commit_and_catches_up(replicas, fault, reason):
+    def commit_until_reported():
+        start_time = time.monotonic()
+        replicas.commit_steps(store, 1)
+        durations.append(time.monotonic() - start_time)
+        return len(durations) >= 40 and reason in replicas.status.lags.get("b", "")
+
+    durations = []
+    with replicas.open_new_store() as store:
+        replicas.set_fault("b", fault, True)
+        wait_until(commit_until_reported, "the status names the mirror")
+        assert sorted(durations)[len(durations) // 2] < SLOW_SYNC_SECONDS
+        assert not (replicas.status.error or store.describe_full_disk(1))
+        replicas.set_fault("b", fault, False)
+        replicas.wait_for_mirrors("b")
+        wait_until(lambda: replicas.status == MirrorStatus(), "the status is cleared")
+        replicas.set_fault("c", "dead", True)
+        replicas.commit_steps(store, 5)
+    replicas.set_fault("c", "dead", False)
+    replicas.verify_recovery("empty")
+
+
+def test_backlog_of_a_paused_mirror_is_bounded(replicas, monkeypatch):
+    monkeypatch.setattr(link, "MAX_BACKLOG_SIZE", 20_000)
+    with replicas.open_new_store() as store:
+        replicas.set_fault("b", "paused", True)
+        replicas.commit_steps(store, 60)
+        assert store._replicator._links._watches[0].link._backlog is None
+        replicas.set_fault("b", "paused", False)
+        replicas.wait_for_mirrors("b")
+    replicas.verify_recovery("empty")
+
+
+def test_intact_store_restarts_without_one_mirror(replicas):
+    with replicas.open_new_store():
+        replicas.set_fault("b", "dead", True)
+    with closing(replicas.create_store()) as store:
+        replicas.workload.verify_recovery(store)
+        replicas.commit_steps(store, 5)
+    replicas.set_fault("b", "dead", False)
+    replicas.verify_recovery("empty")
+
+
+@pytest.mark.parametrize("damage", ["empty", "restored"])
+def test_lagging_mirror_alone_does_not_restore_a_store(replicas, tmp_path, damage):
+    with replicas.open_new_store() as store:
+        shutil.copytree(tmp_path / "c", tmp_path / "backup")
+        replicas.set_fault("b", "dead", True)
+        replicas.commit_steps(store, 5)
+    replicas.set_fault("b", "dead", False)
+    shutil.rmtree(tmp_path / "c")
+    if damage == "restored":
+        (tmp_path / "backup").rename(tmp_path / "c")
+    with pytest.raises(StoreError, match="may lack confirmed log frames"):
+        replicas.create_store("empty").recover()
+    assert (tmp_path / "c.old-disk").exists() == (damage == "restored")
+    replicas.verify_recovery("a")
+
+
+def test_spare_replaces_a_dead_mirror(replicas):
+    with replicas.open_new_store(replacement_timeout=1) as store:
+        replicas.set_fault("b", "dead", True)
+        replicas.commit_steps(store, 5)
+        replicas.wait_for_mirrors("d")
+        replicas.set_fault("c", "dead", True)
+        replicas.commit_steps(store, 5)
+    replicas.set_fault("c", "dead", False)
+    replicas.verify_recovery("empty")  # b is still dead, and c names d
+    replicas.set_fault("b", "dead", False)
