@@ -96,7 +96,10 @@ def test_late_request_on_an_abandoned_connection_has_no_effect(
 
 def test_late_greeting_does_not_end_a_later_connection(live_run, endpoint):
     with open_greeted_connection(live_run, 2, endpoint.encode()) as current:
-        with NodeLocator(live_run.directory, EARTH).connect_node() as late, pytest.raises(ConnectionError):
+        with (
+            NodeLocator(live_run.directory, EARTH).connect_node() as late,
+            pytest.raises(ConnectionError),
+        ):
             exchange_messages(late, create_hello(live_run, 1, endpoint.encode()))
         request = Receive("bundles", get_service(endpoint), 0, 1, 0)
         assert exchange_messages(current, request) == Entries(0, frame=ANY)

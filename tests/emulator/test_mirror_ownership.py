@@ -16,7 +16,10 @@ from tests.support.mirror_host import HOST_NAME, KEY, MirrorHost
 
 @pytest.fixture
 def hosts(tmp_path):
-    with closing(MirrorHost(tmp_path / "a")) as a, closing(MirrorHost(tmp_path / "b", name="b")) as b:
+    with (
+        closing(MirrorHost(tmp_path / "a")) as a,
+        closing(MirrorHost(tmp_path / "b", name="b")) as b,
+    ):
         yield a, b
 
 

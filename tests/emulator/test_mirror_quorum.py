@@ -79,7 +79,7 @@ class Replicas:
         if fault == "dead":
             host.start_server() if not is_active else host.kill_server()
         elif fault == "paused":
-            for pid in list_child_pids(host.server.pid):
+            for pid in [host.server.pid, *list_child_pids(host.server.pid)]:
                 os.kill(pid, signal.SIGSTOP if is_active else signal.SIGCONT)
         else:
             path = Path(f"{host.directory}.{fault}")
@@ -90,9 +90,11 @@ class Replicas:
 def replicas(tmp_path):
     with ExitStack() as stack:
         hosts = {name: MirrorHost(tmp_path / name, serve_faulty_mirrors, name) for name in "bcd"}
-        for host in hosts.values():
+        replicas = Replicas(tmp_path, hosts)
+        for name, host in hosts.items():
             stack.callback(host.close)
-        yield Replicas(tmp_path, hosts)
+            stack.callback(replicas.set_fault, name, "paused", False)
+        yield replicas
 
 
 @pytest.mark.parametrize(
@@ -155,6 +157,7 @@ def test_lagging_mirror_alone_does_not_restore_a_store(replicas, tmp_path, damag
     with pytest.raises(StoreError, match="may lack confirmed log frames"):
         replicas.create_store("empty").recover()
     assert (tmp_path / "c.old-disk").exists() == (damage == "restored")
+    (tmp_path / "a.version").unlink()  # a failed run loses its shared memory
     replicas.verify_recovery("a")
 
 

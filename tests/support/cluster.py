@@ -128,9 +128,11 @@ class Daemon:
 
     def cut_power(self):
         """Kill the daemon and all its processes, and erase their shared memory."""
-        self.command.process.send_signal(signal.SIGSTOP)
+        process = self.command.process
+        process.send_signal(signal.SIGSTOP)
         # A supervisor that is still starting holds no lock, so `kill_processes` would miss it.
-        for path in Path(f"/proc/{self.command.process.pid}/task").glob("*/children"):
+        paths = Path(f"/proc/{process.pid}/task").glob("*/children")
+        for path in paths if process.returncode is None else ():  # a reaped pid may be reused
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 for pid in path.read_text().split():
                     os.kill(int(pid), signal.SIGKILL)

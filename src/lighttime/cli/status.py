@@ -36,6 +36,7 @@ def _format_node_table(nodes: list[NodeReport]) -> list[str]:
 def format_status(status: RunStatus, run_directory: Path) -> str:
     lines = [f"{status.state}: {status.describe_progress()}; {status.payload_mode} payloads"]
     lines += [f"waiting for {stall_cause}" for stall_cause in status.waiting_for[:MAX_ROW_COUNT]]
+    lines += [f"lagging: {mirror}" for mirror in status.lagging_mirrors[:MAX_ROW_COUNT]]
     if status.failure:
         lines.append(f"failure: {status.failure}")
     if not status.has_launcher and status.state not in ("finished", "stopped"):

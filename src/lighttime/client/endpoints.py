@@ -109,7 +109,7 @@ class NodeLocator:
         self.address: HostAddress | None = None  # at which the node was last found
 
     def connect_node(self) -> BlockingConnection:
-        """OSError means that the node is starting, restarting or unreachable, and may be retried."""
+        """OSError means that the node is starting, restarting or unreachable; callers retry."""
         endpoints = read_endpoints(self._run_directory)
         if endpoints.has_ended:
             raise RunEndedError(f"{self._run_directory}: the run has ended")

@@ -9,6 +9,7 @@ import msgspec
 from lighttime.cluster.local.host_state import NodeStatus
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
+from lighttime.emulator.mirror.status import MirrorStatus
 
 
 class HostStatus(msgspec.Struct):
@@ -38,7 +39,7 @@ class HostStatus(msgspec.Struct):
     progress: dict[int, tuple[int, int]] = {}
     stall_time: int = 0  # wall nanoseconds since any of its nodes made progress
     peer_errors: dict[int, str] = {}  # by host index: why this host cannot connect to that one
-    mirror_errors: dict[int, str] = {}  # by node: why its mirror sessions keep failing
+    mirror_statuses: dict[int, MirrorStatus] = {}  # by node, unless all its mirrors keep up
     failure: str = ""
     connection_error: str = ""  # if set, the host did not answer and the other fields are unknown
 
@@ -52,8 +53,8 @@ class Host(Protocol):
     """Methods raise OSError if the host is unreachable, and `RunError` if it refuses."""
 
     def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
-        """With `inspect_processes`, dead nodes have pid 0, paused ones are marked,
-        `mirror_errors` is set, and a daemon sets `peer_errors`.
+        """With `inspect_processes`, dead nodes have pid 0, paused ones are marked, and a daemon
+        sets `peer_errors`.
         """
 
     def get_inventory(self) -> HostInventory:

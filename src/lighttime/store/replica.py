@@ -21,7 +21,15 @@ from lighttime.store.file_io import (
 from lighttime.store.history import History
 from lighttime.store.layout import ARCHIVE_NAME, LOG_NAMES, PAYLOAD_NAME, FileName, FileRange
 from lighttime.store.ledger_archive import encode_chunks, read_compressed_chunks
-from lighttime.store.log_format import SALT_SIZE, Frame, Incarnation, Member, Piece, Segment, SegmentHeader
+from lighttime.store.log_format import (
+    SALT_SIZE,
+    Frame,
+    Incarnation,
+    Member,
+    Piece,
+    Segment,
+    SegmentHeader,
+)
 from lighttime.store.pieces import (
     MAX_PIECE_SIZE,
     PieceTable,

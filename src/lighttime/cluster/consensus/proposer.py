@@ -75,10 +75,13 @@ class Survey:
     def may_lack_start(self, inventories: list[HostInventory]) -> bool:
         """Return whether a majority can have started the clock without `record` showing it.
 
-        It cannot if another majority has answered from disks that do not predate the epoch.
+        It cannot if another majority has run since it received the epoch. A disk that has the
+        epoch does not suffice, because it may be a backup from before the start.
         """
         layout = self.record.layout
-        names = {item.name for item in inventories if item.epoch == layout.epoch}
+        names = {
+            item.name for item in inventories if item.epoch == layout.epoch and item.is_continuous
+        }
         names.add(layout.directory.get_voter_name())
         return not self.record.has_majority(names & {vote.name for vote in self.votes.values()})
 

@@ -59,7 +59,7 @@ def describe_takeover(layout: Layout, statuses: list[HostStatus]) -> str:
 
 def have_replica_hosts_ended(layout: Layout, statuses: list[HostStatus]) -> bool:
     """Return whether a launcher has ended the processes of all replicas, after the nodes closed."""
-    replica_statuses = [statuses[index] for index in layout.list_replica_hosts()]
+    replica_statuses = [statuses[index] for index in layout.list_essential_hosts()]
     return all(
         s.epoch == layout.epoch and not (s.is_active or s.is_standby) for s in replica_statuses
     ) and all(node.phase == PHASE_CLOSED for node in merge_node_statuses(layout, statuses))

@@ -39,12 +39,13 @@ def _connect_host(manifest: Manifest, host: int) -> Iterator[RemoteHost]:
 def _list_sources(manifest: Manifest, problems: list[str]) -> list[list[_Source]]:
     """Return each node's replicas, newest first. Append the errors of the hosts to `problems`.
 
-    The assigned ones are the newest only once the run has closed. Before, a store may be a
-    backup, and a node may have moved without its replicas.
+    The assigned store is the newest only once the run has closed. Before, it may be a backup, and
+    a node may have moved without its replicas. One of two mirrors may lag or have been replaced.
     """
     layout = manifest.layout
     replicas: list[tuple[int, ReplicaVersion]] = []
-    for host in range(0 if manifest.closed_nodes else len(layout.hosts)):
+    is_assigned_newest = manifest.closed_nodes and not layout.second_mirror_hosts
+    for host in range(0 if is_assigned_newest else len(layout.hosts)):
         try:
             with _connect_host(manifest, host) as remote:
                 replicas += [(host, replica) for replica in remote.list_replicas()]

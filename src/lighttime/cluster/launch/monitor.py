@@ -338,8 +338,8 @@ class Monitor:
         return self._poll_nodes() == nodes
 
     def _tolerate_idle_host(self, index: int) -> contextlib.AbstractContextManager[None]:
-        """A host without replicas has only logs, so the results do not wait for it."""
-        is_idle = index not in self.deployment.layout.list_replica_hosts()
+        """A host without essential replicas has only logs, so the results do not wait for it."""
+        is_idle = index not in self.deployment.layout.list_essential_hosts()
         return contextlib.suppress(OSError, RunError) if is_idle else contextlib.nullcontext()
 
     def _transfer_results(self, directory: Path) -> None:

@@ -64,6 +64,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     delivered_bytes: int
     has_launcher: bool
     waiting_for: list[str]  # what prevents progress
+    lagging_mirrors: list[str]  # each delays nobody, because another mirror commits
     failure: str
     nodes: list[NodeReport]
 
@@ -83,13 +84,29 @@ def _describe_partition(layout: Layout, statuses: list[HostStatus], target: int)
     return f"unreachable from {', '.join(errors)} ({min(errors.values())})" if errors else ""
 
 
+def _list_optional_hosts(layout: Layout, statuses: list[HostStatus]) -> set[int]:
+    """Return the hosts without nodes, if each node runs and can commit on one of two mirrors."""
+    node_hosts = set(layout.node_hosts)
+    is_committing = bool(statuses) and all(
+        statuses[host].elapsed_time is not None
+        and not statuses[host].missing_voters
+        and not any(item.awaited_hosts for item in statuses[host].mirror_statuses.values())
+        for host in node_hosts
+    )
+    is_redundant = is_committing and layout.second_mirror_hosts
+    return set(range(len(statuses))) - node_hosts if is_redundant else set()
+
+
 def _describe_stall_causes(
     layout: Layout, statuses: list[HostStatus], has_launcher: bool
 ) -> list[str]:
     """Name the unreachable hosts and the paused or dead processes."""
     stall_causes = []
+    optional_hosts = _list_optional_hosts(layout, statuses)
     for index, status in enumerate(statuses):
         host = f"host {layout.get_host_name(index)}"
+        if index in optional_hosts:
+            continue
         if status.connection_error:
             stall_causes.append(f"{host}, which does not answer ({status.connection_error})")
         elif status.epoch != layout.epoch:
@@ -132,10 +149,26 @@ def _describe_stall_causes(
 def _describe_mirror_errors(layout: Layout, statuses: list[HostStatus]) -> list[str]:
     kind = "witness" if list_recording_witnesses(layout) else "mirror"
     return [
-        f"{layout.describe_node(node)}, whose {kind} session keeps failing ({reason})"
+        f"{layout.describe_node(node)}, whose {kind} session keeps failing ({mirrors.error})"
         for status in statuses
-        for node, reason in status.mirror_errors.items()
+        for node, mirrors in status.mirror_statuses.items()
+        if mirrors.error
     ]
+
+
+def _describe_lagging_mirrors(layout: Layout, statuses: list[HostStatus]) -> list[str]:
+    lags: dict[str, dict[int, str]] = {}  # by host and node
+    for status in statuses:
+        for node, mirrors in status.mirror_statuses.items():
+            for host_name, reason in mirrors.lags.items():
+                lags.setdefault(host_name, {})[node] = reason
+    descriptions = []
+    for host_name, reasons in sorted(lags.items()):
+        node, reason = min(reasons.items())
+        others = f" and {len(reasons) - 1} more" if len(reasons) > 1 else ""
+        name = layout.node_names[node]
+        descriptions.append(f"the mirror of node {name}{others} on host {host_name}: {reason}")
+    return descriptions
 
 
 def _describe_blocking_node(layout: Layout, nodes: list[NodeStatus]) -> str:
@@ -153,8 +186,9 @@ def _describe_blocking_node(layout: Layout, nodes: list[NodeStatus]) -> str:
         activity = "reopening its store after a scripted crash"
     elif node.waiting_for >= 0:
         activity = f"waiting for {layout.describe_node(node.waiting_for)}"
-    if layout.mirror_hosts:
-        activity += f" (its mirror is on {layout.get_host_name(layout.mirror_hosts[node.node])})"
+    if names := list(map(layout.get_host_name, layout.get_mirrors(node.node))):
+        subject = "mirrors are" if len(names) > 1 else "mirror is"
+        activity += f" (its {subject} on {' and '.join(names)})"
     return f"{layout.describe_node(node.node)}, which is {activity}"
 
 
@@ -201,13 +235,14 @@ def build_run_status(
             stall_time = min((status.stall_time for status in statuses if status.nodes), default=0)
             if not stall_causes and stall_time > STALL_TIMEOUT_S * SECOND:
                 stall_causes = [_describe_blocking_node(layout, nodes)]
-        if stall_causes or any(status.connection_error for status in statuses):
+        needed_hosts = set(range(len(statuses))) - _list_optional_hosts(layout, statuses)
+        if stall_causes or any(statuses[host].connection_error for host in needed_hosts):
             state = "stalled"
         elif manifest.is_stopping or phase == PHASE_FINISHED:
             state = "stopping"
         else:
-            outdated_hosts = {h for h, item in enumerate(statuses) if item.epoch != layout.epoch}
-            has_mirrors = outdated_hosts.isdisjoint(layout.mirror_hosts)
+            outdated_hosts = {h for h in needed_hosts if statuses[h].epoch != layout.epoch}
+            has_mirrors = outdated_hosts.isdisjoint(layout.list_replica_hosts())
             state = "running" if phase == PHASE_RUNNING and has_mirrors else "starting"
     # Only a launcher keeps the snapshot current. A node with no known progress is skipped.
     known_times = [
@@ -227,6 +262,7 @@ def build_run_status(
         delivered_bytes=sum(node.delivered_bytes for node in nodes),
         has_launcher=has_launcher,
         waiting_for=stall_causes,
+        lagging_mirrors=_describe_lagging_mirrors(layout, statuses),
         failure=manifest.failure or next((s.failure for s in statuses if s.failure), ""),
         nodes=[
             NodeReport(

@@ -123,8 +123,7 @@ class HostState:
         self.stop_path = self.control_directory / "stop"  # exists once nodes should close
         self.finished_path = self.control_directory / "finished"  # they close at the plan's end
         self.served_path = self.control_directory / "served.json"  # see `Host.record_service`
-        self.catch_up_path = self.control_directory / "catch-up.json"  # exists after a restore
-        self.old_disk_path = self.control_directory / "old-disk"  # see `needs_old_disk_marker`
+        self.old_disk_path = self.control_directory / "old-disk"  # see `RestoreGuard`
         self.removed_path = self.control_directory / "removed"  # exists once stores are deleted
         self.collector_path = self.control_directory / "collector.json"  # see `ClaimMailboxes`
         self.failure_path = self.control_directory / "failure.json"
@@ -182,12 +181,6 @@ class HostState:
             epoch = assignment.layout.epoch if assignment else None
         return NO_EPOCH if epoch is None else epoch
 
-    def read_catch_up_targets(self) -> dict[int, int]:
-        try:
-            return read_record(self.catch_up_path, dict[int, int]) or {}
-        except InputError:  # like a damaged watermark, it shows nothing
-            return {}
-
     def read_failure(self) -> str:
         for directory in (self.control_directory, self.runtime_directory):
             if directory == self.runtime_directory and self._is_runtime_directory_foreign():
@@ -204,21 +197,6 @@ class HostState:
                 write_record(self.failure_path, reason)
             except OSError:  # a full or failing disk may be the reason
                 write_record(self.runtime_directory / self.failure_path.name, reason)
-
-    def read_mirror_error(self, node: int) -> str:
-        return read_record(self._get_mirror_error_path(node), str) or ""
-
-    def record_mirror_error(self, node: int, reason: str) -> None:
-        """Record why the mirror sessions of `node` keep failing; "" means that they do not."""
-        path = self._get_mirror_error_path(node)
-        with contextlib.suppress(OSError):  # the node's log has `reason` too
-            if reason:
-                write_record(path, resolve_pinned_paths(reason), sync=False)
-            else:
-                path.unlink(missing_ok=True)
-
-    def _get_mirror_error_path(self, node: int) -> Path:
-        return self.runtime_directory / f"mirror-error-{node}.json"
 
     def read_statuses(self, nodes: list[int]) -> list[NodeStatus]:
         """Read the status table or, if it is gone, its last snapshot."""

@@ -17,6 +17,7 @@ from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
 from lighttime.cluster.local.inventory import read_inventory
+from lighttime.cluster.local.mirroring import read_mirror_statuses
 from lighttime.cluster.local.process_lock import (
     ProcessLock,
     get_process_state,
@@ -87,6 +88,7 @@ class LocalHost:
             is_stopping=state.stop_path.exists(),
             is_removed=state.removed_path.exists(),
             failure=state.read_failure(),
+            mirror_statuses=read_mirror_statuses(state),
         )
         if inspect_processes:
             status.is_supervisor_paused = is_process_paused(supervisor_pid)
@@ -96,8 +98,6 @@ class LocalHost:
                 if state.get_node_lock(node.node).get_holder() is None:
                     node.pid = 0
                 node.is_paused = is_process_paused(node.pid)
-                if node.pid and (reason := state.read_mirror_error(node.node)):
-                    status.mirror_errors[node.node] = reason
         status.sample_time = time.monotonic_ns()
         with contextlib.suppress(FileNotFoundError):
             table = StatusTable(state.table_path)

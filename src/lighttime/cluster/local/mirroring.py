@@ -34,3 +34,9 @@ def read_mirror_statuses(state: HostState) -> dict[int, MirrorStatus]:
         if state.get_node_lock(node).get_holder() and (status := read_record(path, MirrorStatus)):
             statuses[node] = status
     return statuses
+
+
+def list_awaited_hosts(state: HostState) -> frozenset[str]:
+    """Return the names of the hosts for which a commit or a recovery on this host waits."""
+    statuses = read_mirror_statuses(state).values()
+    return frozenset(name for status in statuses for name in status.awaited_hosts)

@@ -2,17 +2,15 @@
 
 import os
 import shutil
-import time
 from collections import Counter
 from collections.abc import Callable
 from functools import cache, partial
 from itertools import chain
 from pathlib import Path
-from typing import Final
 
 from lighttime.cluster.local.host_state import HostState, NodeStatus
+from lighttime.cluster.local.mirroring import create_guard, record_mirror_status
 from lighttime.cluster.local.process_lock import hold_file_lock
-from lighttime.cluster.placement.commit_extents import needs_old_disk_marker
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.cluster.placement.witnesses import (
     has_mirror_server,
@@ -31,6 +29,7 @@ from lighttime.emulator.context import (
 from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.emulator.mirror.sessions import MirrorAddress
+from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.emulator.mirror.witness import WitnessClient
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_process import run_node
@@ -38,22 +37,18 @@ from lighttime.emulator.route_prefetch import count_prefetchers, prefetch_cost_t
 from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.table import SyncTable
-from lighttime.plan.file_system import sync_path
+from lighttime.plan.constants import SECOND
 from lighttime.plan.memory import retain_freed_memory
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.file_io import create_directory, create_entry
-from lighttime.store.history import History
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
 from lighttime.store.layout import WATERMARK_NAME, get_watermark_path, has_files
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
-
-_DISK_CHECK_TIMEOUT_S: Final = 5.0
-_DISK_CHECK_POLL_INTERVAL_S: Final = 0.05
 
 
 @cache
@@ -192,21 +187,8 @@ class HostServices:
             self._key,
             layout.epoch,
             host_name,
-            self._mark_disk_if_old,
+            partial(create_guard, state, is_mirror=True),
         )
-
-    def _mark_disk_if_old(self, node: int, history: History, confirmed_sequence: int) -> None:
-        layout, state = self._layout, self._state
-        has_served = state.read_served_epoch() == layout.epoch
-        min_epoch = layout.epoch if has_served else layout.required_epoch
-        target = state.read_catch_up_targets().get(node, 0)
-        if needs_old_disk_marker(history, confirmed_sequence, min_epoch, target):
-            create_entry(state.old_disk_path, Path.touch)
-            sync_path(state.control_directory)
-            # Until `check_disk` deletes the marker, the loss of any peer needs `resume --force`.
-            deadline = time.monotonic() + _DISK_CHECK_TIMEOUT_S
-            while state.old_disk_path.exists() and time.monotonic() < deadline:
-                time.sleep(_DISK_CHECK_POLL_INTERVAL_S)
 
     def _is_store_disposable(self, node: int) -> bool:
         """In a paced run, only the store's own identity can show that it has served no client."""
@@ -230,7 +212,6 @@ class HostServices:
             MirrorAddress(layout.get_host_name(host), layout.get_address(host), node_count)
             for host in hosts
         ]
-        report_error = partial(self._state.record_mirror_error, node)
         first_epoch = layout.epoch if layout.is_forced else 0
         return WitnessClient(
             addresses,
@@ -239,8 +220,38 @@ class HostServices:
             node,
             layout.epoch,
             first_epoch,
-            report_error,
+            lambda error: record_mirror_status(self._state, node, MirrorStatus(error)),
             is_recording=bool(list_witness_hosts(layout)[self._host]),
+        )
+
+    def _create_replicator(self, node: int, status: memoryview, has_served: bool) -> MirrorClient:
+        assert self._key is not None
+        layout = self._layout
+        counts = Counter(
+            chain(layout.mirror_hosts, layout.second_mirror_hosts, *layout.previous_mirror_hosts)
+        )
+
+        def list_addresses(hosts: list[int]) -> list[MirrorAddress]:
+            return [
+                MirrorAddress(layout.get_host_name(host), layout.get_address(host), counts[host])
+                for host in hosts
+            ]
+
+        return MirrorClient(
+            list_addresses(layout.get_mirrors(node)),
+            self._key,
+            layout.run_id,
+            node,
+            layout.epoch,
+            list_addresses([] if has_served else layout.get_previous_mirrors(node)),
+            host=layout.get_host_name(self._host),
+            spare_addresses=list_addresses(layout.list_spare_hosts(node)),
+            replacement_timeout=layout.failover_timeout / SECOND,
+            guard=create_guard(self._state, node, is_mirror=False),
+            is_forced=layout.is_forced,
+            report_status=partial(record_mirror_status, self._state, node),
+            report_progress=partial(record_step, status),
+            is_stopping=lambda: status[STATUS_STOP] != 0,
         )
 
     def _open_store(self, node: int, status: memoryview) -> Store:
@@ -249,28 +260,11 @@ class HostServices:
         report_progress = partial(record_step, status)
         if layout.speed is None:  # all its content can be recomputed
             return DiskStore(directory, report_progress=report_progress)
-        # The clock starts only once each store and its mirror are complete in this epoch.
+        # The clock starts only once each store and one of its mirrors are complete in this epoch.
         has_served = self._state.read_served_epoch() == layout.epoch
         replicator = None
         if layout.mirror_hosts:
-            assert self._key is not None
-            counts = Counter(chain(layout.mirror_hosts, *layout.previous_mirror_hosts))
-            address, *previous_addresses = (
-                MirrorAddress(layout.get_host_name(host), layout.get_address(host), counts[host])
-                for host in (layout.mirror_hosts[node], *layout.get_previous_mirrors(node))
-            )
-            replicator = MirrorClient(
-                address=address,
-                key=self._key,
-                run_id=layout.run_id,
-                node=node,
-                epoch=layout.epoch,
-                previous_addresses=[] if has_served else previous_addresses,
-                report_error=partial(self._state.record_mirror_error, node),
-                report_progress=report_progress,
-                is_stopping=lambda: status[STATUS_STOP] != 0,
-                report_comparison=self._mark_disk_if_old,
-            )
+            replicator = self._create_replicator(node, status, has_served)
         host_name = layout.get_host_name(self._host)
         is_disposable = self._is_store_disposable(node)
         watermark_path = get_watermark_path(self._state.directory, node)

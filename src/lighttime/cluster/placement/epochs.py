@@ -17,6 +17,7 @@ class HostInventory(msgspec.Struct, frozen=True):
     stores: dict[int, int] = {}
     mirrors: dict[int, int] = {}
     confirmed_epoch: int = NO_EPOCH  # of its newest replica that has a commit under the clock
+    is_continuous: bool = False  # its daemon has not restarted since it received `epoch`
 
 
 def check_host_names(layout: Layout, hosts: list[HostEntry], disk_names: list[str]) -> None:

@@ -93,6 +93,10 @@ class Layout(msgspec.Struct, frozen=True):
     def list_replica_hosts(self) -> list[int]:
         return sorted({*self.node_hosts, *self.mirror_hosts, *self.second_mirror_hosts})
 
+    def list_essential_hosts(self) -> list[int]:
+        """Return the hosts with a replica that every commit of its node needs."""
+        return sorted({*self.node_hosts, *([] if self.second_mirror_hosts else self.mirror_hosts)})
+
     def get_replica_hosts(self, node: int) -> list[int]:
         """Return the host of the store of `node`, and then those of its mirrors."""
         return [self.node_hosts[node], *self.get_mirrors(node)]

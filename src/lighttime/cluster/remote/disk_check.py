@@ -9,7 +9,9 @@ from lighttime.cluster.placement.layout import Assignment
 from lighttime.store.restore_guard import mark_old_disk
 
 
-def check_disk(state: HostState, assignment: Assignment, record: EpochRecord, voters: Voters) -> None:
+def check_disk(
+    state: HostState, assignment: Assignment, record: EpochRecord, voters: Voters
+) -> None:
     """Compare the replicas with those peers that answer, before the host's processes start.
 
     A store whose mirror is empty has no evidence of its own, and must not start before this.

@@ -25,7 +25,7 @@ from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
-from lighttime.cluster.remote.disk_check import check_disk
+from lighttime.cluster.remote.disk_check import check_disk, clear_old_disk_marker
 from lighttime.cluster.remote.messages import StoredRun
 from lighttime.cluster.remote.remote_host import probe_daemons
 from lighttime.cluster.remote.voting_host import VotingHost
@@ -186,7 +186,7 @@ class RunRegistry:
                 with host.lock:
                     if not self._closed.is_set():
                         host.restart_supervisor()
-                self._check_marked_disk(host)
+                clear_old_disk_marker(host.state)
                 if time.monotonic() >= peer_check_time and self._consult_peers(host):
                     peer_check_time = time.monotonic() + _PEER_CHECK_INTERVAL_S
             except (OSError, InputError, RunError) as error:
@@ -292,7 +292,8 @@ class RunRegistry:
                 self._leave_epoch(host, assignment)
                 return
             if voters.confirm_epoch(survey):
-                missing_voters = check_disk(host, assignment, survey.record, voters)
+                check_disk(host.state, assignment, survey.record, voters)
+                missing_voters = []
             elif survey.has_majority():
                 missing_voters = ["the launcher that has proposed the next epoch"]
             else:
@@ -305,14 +306,6 @@ class RunRegistry:
                 *(layout.run_id, layout.epoch, "; ".join(missing_voters)),
             )
             host.missing_voters = missing_voters
-
-    def _check_marked_disk(self, host: VotingHost) -> None:
-        """Replace the old-disk marker with catch-up targets, if all peers answer."""
-        if host.state.old_disk_path.exists() and (assignment := host.state.read_assignment()):
-            with self._open_voters(host, assignment) as voters:
-                record = voters.survey_voters().record
-                if record.has_epoch_of(assignment.layout):
-                    check_disk(host, assignment, record, voters)
 
     def _consult_peers(self, host: VotingHost) -> bool:
         """Learn from the other hosts what a launcher, which may be dead, would say.
@@ -335,7 +328,7 @@ class RunRegistry:
             if describe_takeover(layout, statuses):
                 self._leave_epoch(host, assignment)
                 return True
-            is_idle = assignment.host not in layout.list_replica_hosts()
+            is_idle = assignment.host not in layout.list_essential_hosts()
             if is_idle and have_replica_hosts_ended(layout, statuses):  # it has missed the end
                 host.end_epoch(layout.epoch)
                 return True

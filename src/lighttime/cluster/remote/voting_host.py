@@ -5,6 +5,8 @@ import threading
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Read, Vote, VoterRequest, VoterState, merge_states
 from lighttime.cluster.consensus.voter_file import apply_durably, read_voter_state
@@ -13,6 +15,7 @@ from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment, Layout
 
 
@@ -29,6 +32,7 @@ class VotingHost(LocalHost):
         self._is_trusted = False
         self._voter_state: VoterState | None = None  # outlasts a restore of the files in place
         self._confirmed_record: EpochRecord | None = None
+        self._installed_epoch: int | None = None  # since this object was constructed
 
     def ask_voter(self, request: VoterRequest) -> Vote | None:
         with self._voter_lock:
@@ -57,6 +61,10 @@ class VotingHost(LocalHost):
         status.is_standby = not status.is_active and self.standby_path.exists()
         return status
 
+    def get_inventory(self) -> HostInventory:
+        inventory = super().get_inventory()
+        return replace(inventory, is_continuous=inventory.epoch == self._installed_epoch)
+
     def is_watched(self) -> bool:
         # In this order, since `start_nodes` replaces the second marker with the first.
         paths = self.state.active_path, self.standby_path, self.state.active_path
@@ -69,6 +77,7 @@ class VotingHost(LocalHost):
         with self.lock:
             installed = self.state.read_assignment()
             if installed is None or installed.layout.epoch < assignment.layout.epoch:
+                self._installed_epoch = assignment.layout.epoch
                 if assignment.layout.base_epoch_id:
                     self.state.control_directory.mkdir(exist_ok=True)
                     self._enter_standby()

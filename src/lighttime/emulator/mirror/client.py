@@ -95,7 +95,9 @@ class MirrorClient(SessionClient):
             progress = {host: SessionProgress(self._report_progress) for host in self._addresses}
             self._visit_hosts(
                 partial(self._list_pending_hosts, state),
-                lambda host, connection: self._compare_mirror(state, host, progress[host], connection),
+                lambda host, connection: self._compare_mirror(
+                    state, host, progress[host], connection
+                ),
                 connect_mirror,
                 lambda: [host for host in self._addresses if host not in selection.replicas],
             )
@@ -186,13 +188,15 @@ class MirrorClient(SessionClient):
         if guard is None:
             return False
         own = selection.replicas[OWN_REPLICA]
-        selection.add_replica(OWN_REPLICA, replace(own, is_suspect=guard.inspect_history(own.history)))
+        selection.add_replica(
+            OWN_REPLICA, replace(own, is_suspect=guard.inspect_history(own.history))
+        )
         return guard.read_version() is not None and selection.can_skip_mirrors()
 
     def _list_pending_hosts(self, state: RecoveryState) -> list[str]:
         return state.selection.list_pending_hosts(
- self._initial_members, self._previous_hosts, self._addresses
-)
+            self._initial_members, self._previous_hosts, self._addresses
+        )
 
     def _compare_mirror(
         self,

@@ -96,7 +96,8 @@ class LinkSet:
         sequence = self._context.writer.durable_sequence
         deadline = time.monotonic() + _DRAIN_TIMEOUT_SECONDS
         while time.monotonic() < deadline and any(
-            watch.link.synced_sequence < sequence and not watch.link.last_error for watch in self._watches
+            watch.link.synced_sequence < sequence and not watch.link.last_error
+            for watch in self._watches
         ):
             time.sleep(_DRAIN_POLL_SECONDS)
         self._closing.set()

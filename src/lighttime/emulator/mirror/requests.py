@@ -29,7 +29,10 @@ class SessionProgress:
 
 
 def open_mirror(
-    connection: BlockingConnection, claim: protocol.Open, progress: SessionProgress, **fields: object
+    connection: BlockingConnection,
+    claim: protocol.Open,
+    progress: SessionProgress,
+    **fields: object,
 ) -> protocol.Opened | protocol.TermRejected:
     """Send `claim` with the changed `fields`."""
     send_message(connection, replace(claim, **fields))

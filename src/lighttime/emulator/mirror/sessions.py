@@ -93,7 +93,9 @@ class SessionClient:
                 run_session(connection)
             return True
         except OSError as error:
-            reason = resolve_pinned_paths(f"{address.gateway[0]} port {address.gateway[1]}: {error}")
+            reason = resolve_pinned_paths(
+                f"{address.gateway[0]} port {address.gateway[1]}: {error}"
+            )
             server_error = error if isinstance(error, ServerError) else None
         self._has_server_failed = server_error is not None and not server_error.full_disk_error
         self.last_error = reason
@@ -101,8 +103,12 @@ class SessionClient:
             self._report_error(reason)
         self._check_disk_full_timeout(server_error.full_disk_error if server_error else None)
         backoff = self._backoff
-        backoff.min_seconds = max(_MIN_RETRY_SECONDS, address.mirror_count / _MAX_ATTEMPTS_PER_SECOND)
-        backoff.max_seconds = _MAX_SERVER_ERROR_RETRY_SECONDS if server_error else _MAX_RETRY_SECONDS
+        backoff.min_seconds = max(
+            _MIN_RETRY_SECONDS, address.mirror_count / _MAX_ATTEMPTS_PER_SECOND
+        )
+        backoff.max_seconds = (
+            _MAX_SERVER_ERROR_RETRY_SECONDS if server_error else _MAX_RETRY_SECONDS
+        )
         return False
 
     def _check_disk_full_timeout(self, error: DiskFullError | None) -> None:
