@@ -1,3 +1,4 @@
+import re
 from collections import Counter
 from random import Random
 
@@ -7,6 +8,7 @@ from verification.replica_model.cluster import Configuration
 from verification.replica_model.defects import DEFECTS
 from verification.replica_model.schedules import Action, Schedule, draw_schedule
 from verification.replica_model.search import check_schedule, shrink_schedule
+from verification.replica_model.simulation import Simulation
 
 ORDER_COUNT = 20
 ONE_HOST = Configuration(1, (0,), is_mirrored=False)
@@ -117,6 +119,36 @@ def test_no_drawn_schedule_loses_or_repeats_a_bundle():
     outcomes = count_outcomes(map(draw_schedule, range(500)))
     assert outcomes["recovered"] > 250, outcomes
     assert all(outcomes[key] for key in ("no majority", "insufficient disks", "limit")), outcomes
+
+
+def test_no_drawn_failover_loses_or_repeats_a_bundle():
+    outcomes = count_outcomes(draw_schedule(seed, has_failovers=True) for seed in range(200))
+    assert outcomes["recovered"] > 100, outcomes
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_server"),
+    [
+        (
+            "run; partition a; fail_over b bc +0; fail_over c bc; fail_over b bc +2000",
+            "x on [bc] in epoch [12]",
+        ),
+        ("run; partition a; fail_over a a; heal", "x on a in epoch 0"),
+        ("run; crash a; fail_over b bc; erase a; fail_over c abc +2000; heal", "x on a in epoch 2"),
+        (
+            "run; crash a; pause b Learn; fail_over b bc; unpause; fail_over c bc +2000",
+            "x on [bc] in epoch [12]",
+        ),
+    ],
+)
+def test_failovers_converge_on_a_serving_epoch(text, expected_server):
+    configuration = THREE_DETACHED._replace(node_hosts=(0, 1))
+    for schedule in list_schedules(configuration, text):
+        simulation = Simulation(configuration)
+        for action in schedule.actions:
+            simulation.apply_action(action)
+        servers = re.findall(r"node (x .*) \(#\d+\) serves", "\n".join(simulation.cluster.trace))
+        assert re.fullmatch(expected_server, servers[-1]), simulation.cluster.trace
 
 
 @pytest.mark.parametrize("rule", DEFECTS)

@@ -4,13 +4,14 @@ import argparse
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from verification.replica_model.schedules import draw_schedule
 from verification.replica_model.search import Result, check_schedule, shrink_schedule
 
 
-def check_seed(seed: int) -> Result:
-    return check_schedule(draw_schedule(seed))
+def check_seed(seed: int, *, has_failovers: bool) -> Result:
+    return check_schedule(draw_schedule(seed, has_failovers=has_failovers))
 
 
 def main() -> int:
@@ -19,17 +20,20 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--traces", type=int, default=2, help="per kind of violation")
+    parser.add_argument("--failover", action="store_true", help="daemons propose epochs too")
     options = parser.parse_args()
+    check = partial(check_seed, has_failovers=options.failover)
     seeds = range(options.first_seed, options.first_seed + options.count)
     outcomes: Counter[str] = Counter()
     violation_count = operation_count = 0
     with ProcessPoolExecutor(options.jobs) as executor:
-        for seed, result in zip(seeds, executor.map(check_seed, seeds, chunksize=50), strict=True):
+        for seed, result in zip(seeds, executor.map(check, seeds, chunksize=50), strict=True):
             outcomes[result.outcome] += 1
             violation_count += result.is_violation
             operation_count += result.operation_count
             if result.is_violation and outcomes[result.outcome] <= options.traces:
-                trace = check_schedule(shrink_schedule(draw_schedule(seed))).trace
+                schedule = draw_schedule(seed, has_failovers=options.failover)
+                trace = check_schedule(shrink_schedule(schedule)).trace
                 print(f"seed {seed}: {trace}\n", flush=True)
     print(f"{violation_count} violations, {operation_count} operations; {dict(outcomes)}")
     return int(violation_count > 0)

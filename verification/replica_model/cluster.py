@@ -9,11 +9,12 @@ from typing import NamedTuple, Self
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Vote, VoterState, merge_states
 from lighttime.cluster.host import HostStatus
-from lighttime.cluster.placement import commit_extents
+from lighttime.cluster.placement import commit_extents, shares
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import DirectoryIdentity, HostEntry, Layout
 from lighttime.emulator.mirror.ownership import Owner
+from lighttime.plan.errors import InputError
 from lighttime.store.history import History
 from lighttime.store.identity import NO_EPOCH
 from lighttime.store.interface import NO_FRAME, FrameId
@@ -56,6 +57,7 @@ class Disk:
     layout: Layout | None = None
     host: int = 0
     is_active: bool = False
+    is_standby: bool = False
     failure: str = ""
     served_epoch: int = NO_EPOCH
     voter: VoterState | None = None
@@ -113,6 +115,22 @@ class Disk:
         if commit_extents.needs_old_disk_marker(own, other.confirmed_sequence, min_epoch, target):
             self.has_old_disk_marker = True
 
+    def demote_stores(self) -> None:
+        """The steps of `store_moves.demote_stores`."""
+
+        def get_version(replica: Replica) -> tuple[int, int, int]:
+            history = replica.history
+            return max(replica.identity_epoch, history.get_epoch()), history.term, history.sequence
+
+        for node in shares.list_demoted_nodes(self.layout, self.host):
+            store, mirror = self.stores.get(node, Replica()), self.mirrors.get(node, Replica())
+            is_newer = mirror.identity_epoch == NO_EPOCH or get_version(store) >= get_version(
+                mirror
+            )
+            if store.identity_epoch >= self.layout.required_epoch and is_newer:
+                self.mirrors[node] = self.stores.pop(node)
+                self.owners.pop(node, None)
+
     def list_replicas(self, min_epoch: int) -> list[tuple[int, Replica]]:
         items = (*self.stores.items(), *self.mirrors.items())
         return [(node, replica) for node, replica in items if replica.identity_epoch >= min_epoch]
@@ -162,17 +180,37 @@ class Machine(Voter):
     def kill_nodes(self, epoch: int) -> None:
         """Deactivate the run, unless the assignment is later than `epoch`."""
         if self.disk.layout and self.disk.layout.epoch <= epoch:
-            self.disk.is_active = False
+            self.disk.is_active = self.disk.is_standby = False
             self.kill_processes()
+
+    def suspend_nodes(self, epoch: int) -> None:
+        is_watched = self.disk.is_active or self.disk.is_standby
+        self.kill_nodes(epoch)
+        self.disk.is_standby = is_watched and not self.disk.is_active
+
+    def start_nodes(self) -> None:
+        self.disk.is_active, self.disk.is_standby = self.disk.layout is not None, False
+
+    def install_assignment(self, layout: Layout, host: int) -> None:
+        disk = self.disk
+        if disk.layout and disk.layout.epoch >= layout.epoch:
+            raise InputError(f"{self.label} belongs to epoch {disk.layout.epoch} already")
+        self.kill_nodes(layout.epoch)
+        disk.layout, disk.host, disk.failure = layout, host, ""
+        disk.is_standby = bool(layout.base_epoch_id)
+        disk.demote_stores()
 
     def get_status(self) -> HostStatus:
         disk = self.disk
         if disk.layout is None:
             return HostStatus()
+        known = self.get_vote().state.record.layout
         return HostStatus(
             epoch=disk.layout.epoch,
             epoch_id=disk.layout.epoch_id,
-            known_epoch=disk.voter.record.layout.epoch if disk.voter else disk.layout.epoch,
+            known_epoch=known.epoch,
+            base_epoch_id=known.base_epoch_id,
+            is_standby=disk.is_standby,
             host_name=self.get_name(),
             is_active=disk.is_active,
             has_served=disk.served_epoch == disk.layout.epoch,
@@ -225,6 +263,7 @@ class Cluster:
         self.ports = {name: port for port, name in enumerate(HOST_NAMES)}  # in the operator's file
         self.directories: dict[str, RunDirectory] = {}
         self.isolated_labels: set[str] = set()
+        self.cut_links: set[tuple[str, str]] = set()  # the first cannot connect to the second
         # By label: the type of the request, and perhaps its target, before which a proposer waits.
         self.breakpoints: dict[str, tuple[str, ...]] = {}
         self.network = Voter("network")  # its processes are delayed messages
@@ -256,11 +295,18 @@ class Cluster:
 
     def can_reach(self, source: Voter, target: Voter) -> bool:
         labels = self.isolated_labels
-        return target.is_up and (source.label in labels) == (target.label in labels)
+        is_connected = (source.label in labels) == (target.label in labels)
+        return target.is_up and is_connected and (source.label, target.label) not in self.cut_links
 
     def find_machine(self, source: Voter, host: HostEntry) -> Machine | None:
         machine = self.machines[host.port]
         return machine if self.can_reach(source, machine) else None
+
+    def reach_machines(self, source: Voter, hosts: list[HostEntry]) -> list[Machine]:
+        machines = [self.find_machine(source, host) for host in hosts]
+        if not all(machines):
+            raise InputError("a listed host does not answer")
+        return machines
 
     def poll_hosts(self, source: Voter, layout: Layout) -> list[Machine]:
         """Return the machines that answer at the addresses of `layout`."""

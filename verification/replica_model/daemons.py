@@ -66,9 +66,11 @@ class Daemon:
         def learn_record() -> Process:
             survey = yield from voters.survey_voters()
             yield from voters.run_procedure(proposer.announce_record([name], survey.record))
+            if not survey.record.layout.is_failover_of(self._layout):
+                machine.kill_nodes(self._layout.epoch)
 
         name = machine.get_name()
-        machine.kill_nodes(self._layout.epoch)
+        machine.suspend_nodes(self._layout.epoch)
         machine.processes["learner"] = learn_record()
         yield
 

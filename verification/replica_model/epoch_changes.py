@@ -8,25 +8,128 @@ from lighttime.cluster.consensus import proposer
 from lighttime.cluster.consensus.proposer import Survey
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.launch import deployment, epoch_change
-from lighttime.cluster.placement import commit_extents, epochs
+from lighttime.cluster.placement import commit_extents, epochs, shares
 from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.plan.errors import InputError
-from verification.replica_model.cluster import Machine, Process
+from verification.replica_model.cluster import Cluster, Machine, Process, Voter
 from verification.replica_model.launchers import Launcher
-from verification.replica_model.oracle import ViolationError
+from verification.replica_model.oracle import Oracle, ViolationError
 from verification.replica_model.voting import Electorate
 
 MAX_ATTEMPT_COUNT = 10
 COMMIT_TIMEOUT = 60  # steps
 
 
-class EpochChange:
+class EpochProposal:
+    """The steps of `epoch_proposal.EpochProposal`."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        oracle: Oracle,
+        source: Voter,
+        layout: Layout,
+        hosts: list[HostEntry],
+    ) -> None:
+        self._cluster, self._oracle, self._source = cluster, oracle, source
+        self._layout, self._hosts = layout, hosts
+        self._is_forced = False
+
+    def _reach_hosts(self) -> list[Machine]:
+        return self._cluster.reach_machines(self._source, self._hosts)
+
+    def _deactivate_host(self, machine: Machine) -> None:
+        raise NotImplementedError
+
+    def _identify_epoch(self, next_layout: Layout) -> Layout:
+        raise NotImplementedError
+
+    def _is_known_deployed(self) -> bool:
+        return False
+
+    def _choose_epoch(
+        self, voters: Electorate, survey: Survey, has_failed: bool
+    ) -> Generator[None, None, Layout | None]:
+        record = EpochRecord((yield from self._plan_next_epoch(voters, survey, has_failed)))
+        if not survey.has_majority():
+            self._oracle.record_choice(survey.record, record)
+            yield from voters.run_procedure(proposer.announce_record(survey.votes, record))
+        elif (yield from voters.propose_record(survey, record)) != record:
+            return None
+        return record.layout
+
+    def _has_outdated_store(
+        self, voters: Electorate, survey: Survey, required_epoch: int
+    ) -> Generator[None, None, bool]:
+        if self._layout.is_forced:
+            return False
+        listed = self._reach_hosts()
+        omitted = {
+            voter.label: voter.disk.copy_files()
+            for voter in voters.list_answering_voters(survey).difference(listed)
+            if isinstance(voter, Machine) and self._cluster.can_reach(self._source, voter)
+        }
+
+        def read_sources() -> dict[str, commit_extents.CommitExtents]:
+            return {
+                host.name: machine.disk.get_commit_extents(required_epoch)
+                for host, machine in zip(self._hosts, listed, strict=True)
+            }
+
+        witnesses = read_sources() | {
+            f"omitted {label}": disk.get_commit_extents(required_epoch)
+            for label, disk in omitted.items()
+        }
+        for _ in range(COMMIT_TIMEOUT):
+            if not commit_extents.describe_outdated_store(self._layout, witnesses, read_sources()):
+                if survey.has_majority() and not self._is_forced:
+                    self._oracle.check_omission(omitted, listed)
+                return False
+            yield
+        return True
+
+    def _plan_next_epoch(
+        self, voters: Electorate, survey: Survey, has_failed: bool
+    ) -> Generator[None, None, Layout]:
+        layout, needs_force = self._layout, has_failed or not survey.has_majority()
+        is_deployed = self._is_known_deployed()
+
+        def plan_layout() -> Layout:
+            inventories = [machine.disk.get_inventory() for machine in self._reach_hosts()]
+            may_have_started = is_deployed and survey.may_lack_start(inventories)
+            epoch = epochs.find_required_epoch(
+                layout, survey.record.has_started, inventories, may_have_started
+            )
+            is_forced = self._is_forced and (
+                needs_force or epochs.lacks_current_replica(layout, inventories, epoch)
+            )
+            return shares.plan_shared_epoch(
+                layout, self._hosts, inventories, epoch, is_forced=is_forced
+            )
+
+        yield
+        next_layout = plan_layout()
+        if (yield from self._has_outdated_store(voters, survey, next_layout.required_epoch)):
+            if not self._is_forced:
+                raise InputError("another host knows of later commits")
+            needs_force = True
+            next_layout = plan_layout()
+        if not (next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames):
+            for host in self._hosts:
+                yield
+                self._deactivate_host(self._cluster.reach_machines(self._source, [host])[0])
+            next_layout = plan_layout()
+        is_forced = next_layout.is_forced or survey.has_forced_record()
+        return self._identify_epoch(replace(next_layout, is_forced=is_forced))
+
+
+class EpochChange(EpochProposal):
     def __init__(self, launcher: Launcher, hosts: list[HostEntry], is_forced: bool) -> None:
-        self._launcher, self._hosts, self._is_forced = launcher, hosts, is_forced
-        self._cluster, self._oracle = launcher.cluster, launcher.oracle
-        self._directory = launcher.directory
-        # Of the manifest in memory, which `run.json` follows only if an attempt succeeds.
-        self._layout, self._is_deployed = self._directory.disk.layout, self._directory.is_deployed
+        self._directory = directory = launcher.directory
+        super().__init__(launcher.cluster, launcher.oracle, directory, directory.disk.layout, hosts)
+        self._launcher, self._is_forced = launcher, is_forced
+        # Like `_layout`, of the manifest in memory; `run.json` follows only a successful attempt.
+        self._is_deployed = directory.is_deployed
         self._has_changed_disk = False
         self._action_count = self._cluster.action_count
 
@@ -47,8 +150,19 @@ class EpochChange:
                 return
         raise InputError("the voters did not agree")
 
-    def _reach_hosts(self) -> list[Machine]:
-        return self._launcher.reach_machines(self._hosts)
+    def _deactivate_host(self, machine: Machine) -> None:
+        machine.kill_nodes(self._layout.epoch)
+
+    def _identify_epoch(self, next_layout: Layout) -> Layout:
+        epoch_id, identity = str(next(self._cluster.numbers)), self._directory.identity
+        changes = {"base_epoch_id": "", "lost_hosts": []}
+        return replace(next_layout, epoch_id=epoch_id, directory=identity, **changes)
+
+    def _is_known_deployed(self) -> bool:
+        if self._is_owner(layout := self._layout):
+            return self._is_deployed
+        original = self._cluster.find_original_directory(self._directory, layout)
+        return bool(original and original.is_deployed and original.disk.layout == layout)
 
     def _is_owner(self, layout: Layout) -> bool:
         return layout.directory == self._directory.identity
@@ -62,9 +176,11 @@ class EpochChange:
             return False
         if not survey.record.has_epoch_of(layout):
             is_own = self._is_owner(survey.record.layout)
-            if not (is_own or (directory.is_rebuilt and not directory.has_endpoints)):
+            is_unused = directory.is_rebuilt and not directory.has_endpoints
+            if not (is_own or is_unused or survey.record.layout.is_failover_of(layout)):
                 raise InputError("the run directory is out of date")
-            self._layout, self._is_deployed = survey.record.layout, not is_own
+            self._layout = survey.record.layout
+            self._is_deployed = not (is_own or self._layout.base_epoch_id)
             return False
         if deployment.describe_takeover(layout, statuses):
             raise InputError("the run directory is out of date")
@@ -90,24 +206,21 @@ class EpochChange:
             and epoch_change.can_continue_epoch(layout, statuses)
             and survey.has_majority()
         ):
-            self._launcher.write_manifest(layout, is_deployed=directory.is_deployed)
+            is_deployed = directory.is_deployed or bool(layout.base_epoch_id)
+            self._launcher.write_manifest(layout, is_deployed=is_deployed)
             return True
-        record = EpochRecord((yield from self._plan_next_epoch(voters, survey, has_failed)))
-        if not survey.has_majority():
-            self._oracle.record_choice(survey.record, record)
-            yield from voters.run_procedure(proposer.announce_record(survey.votes, record))
-        elif (yield from voters.propose_record(survey, record)) != record:
+        if not (next_layout := (yield from self._choose_epoch(voters, survey, has_failed))):
             return False
         yield
         directory.disk.failure = ""
-        self._launcher.write_manifest(record.layout, is_deployed=False)
+        self._launcher.write_manifest(next_layout, is_deployed=False)
         return True
 
     def _complete_installation(
         self, survey: Survey, disk_names: list[str]
     ) -> Generator[None, None, bool]:
         layout = self._layout
-        if self._is_deployed or not self._is_owner(layout):
+        if self._is_deployed or layout.base_epoch_id or not self._is_owner(layout):
             return False
         names = [host.name for host in layout.hosts]
         added_hosts = [
@@ -122,72 +235,3 @@ class EpochChange:
             self._launcher.install_assignment(host, layout, names.index(host.name))
             self._has_changed_disk = True
         return True
-
-    def _has_outdated_store(
-        self, voters: Electorate, survey: Survey, required_epoch: int
-    ) -> Generator[None, None, bool]:
-        if self._layout.is_forced:
-            return False
-        listed = self._reach_hosts()
-        omitted = {
-            voter.label: voter.disk.copy_files()
-            for voter in voters.list_answering_voters(survey).difference(listed)
-            if isinstance(voter, Machine) and self._cluster.can_reach(self._directory, voter)
-        }
-
-        def read_sources() -> dict[str, commit_extents.CommitExtents]:
-            return {
-                host.name: machine.disk.get_commit_extents(required_epoch)
-                for host, machine in zip(self._hosts, listed, strict=True)
-            }
-
-        witnesses = read_sources() | {
-            f"omitted {label}": disk.get_commit_extents(required_epoch)
-            for label, disk in omitted.items()
-        }
-        for _ in range(COMMIT_TIMEOUT):
-            if not commit_extents.describe_outdated_store(self._layout, witnesses, read_sources()):
-                if survey.has_majority() and not self._is_forced:
-                    self._oracle.check_omission(omitted, listed)
-                return False
-            yield
-        return True
-
-    def _plan_next_epoch(
-        self, voters: Electorate, survey: Survey, has_failed: bool
-    ) -> Generator[None, None, Layout]:
-        layout, needs_force = self._layout, has_failed or not survey.has_majority()
-        is_deployed = self._is_deployed
-        if not self._is_owner(layout):
-            original = self._cluster.find_original_directory(self._directory, layout)
-            is_deployed = bool(original and original.is_deployed and original.disk.layout == layout)
-
-        def plan_layout() -> Layout:
-            inventories = [machine.disk.get_inventory() for machine in self._reach_hosts()]
-            may_have_started = is_deployed and survey.may_lack_start(inventories)
-            epoch = epochs.find_required_epoch(
-                layout, survey.record.has_started, inventories, may_have_started
-            )
-            is_forced = self._is_forced and (
-                needs_force or epochs.lacks_current_replica(layout, inventories, epoch)
-            )
-            return epochs.plan_epoch(layout, self._hosts, inventories, epoch, is_forced=is_forced)
-
-        yield
-        next_layout = plan_layout()
-        if (yield from self._has_outdated_store(voters, survey, next_layout.required_epoch)):
-            if not self._is_forced:
-                raise InputError("another host knows of later commits")
-            needs_force = True
-            next_layout = plan_layout()
-        if not (next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames):
-            for host in self._hosts:
-                yield
-                self._launcher.reach_machines([host])[0].kill_nodes(layout.epoch)
-            next_layout = plan_layout()
-        return replace(
-            next_layout,
-            is_forced=next_layout.is_forced or survey.has_forced_record(),
-            epoch_id=str(next(self._cluster.numbers)),
-            directory=self._directory.identity,
-        )

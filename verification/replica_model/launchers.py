@@ -44,10 +44,7 @@ class Launcher:
         self.oracle.record_vote(self.directory)
 
     def reach_machines(self, hosts: list[HostEntry]) -> list[Machine]:
-        machines = [self.cluster.find_machine(self.directory, host) for host in hosts]
-        if not all(machines):
-            raise InputError("a listed host does not answer")
-        return machines
+        return self.cluster.reach_machines(self.directory, hosts)
 
     def open_voters(self, layout: Layout, resume_hosts: list[HostEntry]) -> Electorate:
         """The steps of `Voters.open_for_launcher`."""
@@ -72,11 +69,8 @@ class Launcher:
             return
         if is_deployed and disk.layout is None:
             raise InputError(f"{machine.label} has just lost the run")
-        if disk.layout and disk.layout.epoch >= layout.epoch:
-            raise InputError(f"{machine.label} belongs to epoch {disk.layout.epoch} already")
-        machine.kill_nodes(layout.epoch)
         is_empty = disk.layout is None
-        disk.layout, disk.host, disk.failure = layout, host, ""
+        machine.install_assignment(layout, host)
         if is_empty:
             self.oracle.record_first_installation(machine, self.directory)
         self.oracle.record_vote(machine)
@@ -93,10 +87,10 @@ class Launcher:
         for host in layout.hosts:
             yield
             (machine,) = self.reach_machines([host])
-            machine.disk.is_active = machine.disk.layout is not None
+            machine.start_nodes()
         directory.has_started_nodes = True
         while not self.cluster.configuration.is_detached:
-            yield from self._poll_run(layout)
+            yield from self._poll_run(directory.disk.layout)
 
     def _confirm_for_daemons(self, layout: Layout) -> Process:
         voters = self.open_voters(layout, [])
@@ -107,6 +101,11 @@ class Launcher:
         cluster, directory = self.cluster, self.directory
         machines = cluster.poll_hosts(directory, layout)
         statuses = [machine.get_status() for machine in machines]
+        for machine in machines:
+            known = machine.disk.layout and machine.get_vote().state.record.layout
+            if known and known.is_failover_of(layout):
+                self.write_manifest(known, is_deployed=False)
+                return
         failures = (status.failure for status in statuses if status.epoch == layout.epoch)
         if failure := deployment.describe_takeover(layout, statuses) or "".join(failures):
             for machine in machines:
@@ -118,10 +117,11 @@ class Launcher:
             directory.disk.served_epoch = layout.epoch
             self.oracle.record_vote(directory)
         is_complete = len(current) == len(layout.hosts)
+        directory.is_deployed |= is_complete
         if is_complete and any(m.disk.is_active and not m.has_supervisor for m in current):
             yield from self._confirm_for_daemons(layout)
         yield from synchronize_pace(cluster, directory, layout, self.open_voters(layout, []))
-        for machine in cluster.poll_hosts(directory, layout):
+        for machine in [] if layout.base_epoch_id else cluster.poll_hosts(directory, layout):
             machine.kill_nodes(layout.epoch - 1)
         for _ in range(PEER_CHECK_INTERVAL):
             yield

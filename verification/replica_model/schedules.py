@@ -50,6 +50,17 @@ EPOCH_ACTION_SETS = [
     ["resume", "partition", "restore", "lose_directory"],
     ["resume", "partition", "copy_directory", "restore_directory"],
 ]
+FAILOVER_ACTIONS = {"fail_over": 12, "expire_lease": 1, "cut_link": 2}
+FAILOVER_ACTION_SETS = [
+    ["partition", "heal"],
+    ["partition", "heal", "cut_link", "expire_lease", "pause", "unpause"],
+    ["crash", "boot", "erase"],
+    ["crash", "boot", "restore", "restore_replicas", "restore_stores"],
+    ["partition", "heal", "restore", "erase", "pause", "unpause"],
+    ["resume", "partition", "heal", "detach", "pause", "unpause"],
+    ["resume", "partition", "restore", "erase", "lose_directory", "restore_directory"],
+    [*HOST_ACTIONS, *DIRECTORY_ACTIONS, *NETWORK_ACTIONS, *FAILOVER_ACTIONS],
+]
 CONFIGURATIONS = [
     Configuration(1, (0,), is_mirrored=False),
     Configuration(2, (0,), is_mirrored=True),
@@ -92,7 +103,12 @@ class Schedule(NamedTuple):
 
 
 def _draw_arguments(random: Random, kind: str, names: str, faulty_names: str) -> list[str]:
-    if kind in HOST_ACTIONS:
+    if kind == "fail_over":
+        names = names.replace(random.choice([*names, *faulty_names, *[""] * 3]), "")
+        return [random.choice([*names, "run"]), names]
+    if kind == "cut_link":
+        return [random.choice([*names, "run"]), random.choice(names)]
+    if kind in (*HOST_ACTIONS, "expire_lease"):
         return [random.choice(faulty_names), *random.sample(names, kind == "swap_addresses")]
     if kind == "pause":
         label = random.choice([*DIRECTORY_LABELS, *DIRECTORY_LABELS, *names])
@@ -106,10 +122,11 @@ def _draw_arguments(random: Random, kind: str, names: str, faulty_names: str) ->
     return arguments
 
 
-def draw_schedule(seed: int) -> Schedule:
+def draw_schedule(seed: int, *, has_failovers: bool = False) -> Schedule:
     """Each schedule leaves out some kinds of action, which makes long chains of the rest likely."""
     random = Random(seed)
-    configuration = random.choice(CONFIGURATIONS)._replace(
+    configurations = [c for c in CONFIGURATIONS if not has_failovers or c.host_count > 1]
+    configuration = random.choice(configurations)._replace(
         is_directory_local=random.random() < 0.3,
         is_detached=random.random() < 0.4,
         is_lossy=random.random() < 0.3,
@@ -119,10 +136,17 @@ def draw_schedule(seed: int) -> Schedule:
     weights = HOST_ACTIONS | DIRECTORY_ACTIONS | NETWORK_ACTIONS
     kinds = [kind for kind in weights if random.random() < 0.15 * weights[kind] + 0.1]
     kinds = random.choice([kinds, random.choice(EPOCH_ACTION_SETS)])
+    if has_failovers:
+        weights, kinds = (
+            weights | FAILOVER_ACTIONS,
+            ["fail_over", *random.choice(FAILOVER_ACTION_SETS)],
+        )
     step_counts = random.choice([STEP_COUNTS, STEP_COUNTS, RACING_STEP_COUNTS])
     actions = [Action("run", (), random.choice([*STEP_COUNTS, random.randrange(200)]), seed)]
+    if has_failovers and random.random() < 0.8:
+        actions[0] = actions[0]._replace(step_count=SETTLING_STEP_COUNT)
     isolated_labels: set[str] = set()
-    for _ in range(random.choice(ACTION_COUNTS)):
+    for _ in range(random.choice(ACTION_COUNTS) * (1 + has_failovers)):
         (kind,) = random.choices(kinds, [weights[kind] for kind in kinds])
         arguments = tuple(_draw_arguments(random, kind, names, faulty_names))
         if kind in ("partition", "heal"):

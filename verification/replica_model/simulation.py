@@ -15,6 +15,7 @@ from verification.replica_model.cluster import (
 )
 from verification.replica_model.daemons import Daemon
 from verification.replica_model.epoch_changes import EpochChange
+from verification.replica_model.failovers import Failover
 from verification.replica_model.launchers import Launcher
 from verification.replica_model.nodes import Clients
 from verification.replica_model.oracle import Oracle
@@ -93,6 +94,32 @@ class Simulation:
     def force(self, label: str, names: str) -> None:
         self.resume(label, names, is_forced=True)
 
+    def fail_over(self, label: str, names: str) -> None:
+        """The daemon or launcher `label` has suspected the members that `names` omits."""
+        cluster = self.cluster
+        if label in cluster.ports:
+            source = self.get_machine(label)
+            disk, vote = source.disk, source.get_vote()
+            known = vote and vote.state.record
+            is_ready = source.is_up and (disk.is_active or disk.is_standby) and label in names
+            is_ready = is_ready and (
+                known.has_epoch_of(disk.layout) or known.layout.is_failover_of(disk.layout)
+            )
+        else:
+            source = cluster.directories.get(label)
+            is_ready = source and source.has_started_nodes and source.processes
+        if is_ready:
+            process = Failover(cluster, self.oracle, source, names).run_process()
+            cluster.network.processes[str(next(cluster.numbers))] = process
+
+    def expire_lease(self, name: str) -> None:
+        """The daemon kills its nodes, and confirms its epoch again."""
+        self.get_machine(name).kill_processes()
+
+    def cut_link(self, source_label: str, target_label: str) -> None:
+        if source_label != target_label:
+            self.cluster.cut_links.add((source_label, target_label))
+
     def detach(self, label: str) -> None:
         if directory := self.cluster.directories.get(label):
             directory.processes.clear()
@@ -134,6 +161,7 @@ class Simulation:
 
     def heal(self) -> None:
         self.partition()
+        self.cluster.cut_links.clear()
 
     def crash(self, name: str) -> None:
         self.boot(name)

@@ -91,8 +91,9 @@ class _Attempt:
     def change_epoch(self, hosts: list[HostEntry]) -> None:
         """Learn of a later epoch, or else begin one on `hosts` if there are any."""
         with contextlib.ExitStack() as resources:
-            for item in (self._voters, *self._daemons.values()):
-                resources.callback(item.close)
+            resources.callback(self._voters.close)
+            for daemon in self._daemons.values():
+                resources.callback(daemon.close)
             survey = self._voters.survey_voters()
             if not survey.record.has_epoch_of(self._layout):
                 self._site.learn_record(survey.record)
@@ -146,7 +147,10 @@ class _Attempt:
     def _deploy_epoch(
         self, layout: Layout, deployment: Deployment, statuses: list[HostStatus]
     ) -> None:
-        """Only its proposer deploys an epoch, and only once. If that fails, another one follows."""
+        """Only its proposer deploys an epoch, and only once. If that fails, another one follows.
+
+        It uses the connections on which it read `statuses`, so no daemon has restarted since.
+        """
         is_stopping = layout.speed is not None and any(item.is_stopping for item in statuses)
 
         def install_epoch(index: int, host: Host) -> None:
