@@ -161,11 +161,22 @@ def test_lagging_mirror_alone_does_not_restore_a_store(replicas, tmp_path, damag
     replicas.verify_recovery("a")
 
 
+def test_one_mirror_suffices_if_the_other_is_full_from_the_start(replicas):
+    Path(f"{replicas.hosts['b'].directory}.full").touch()
+    with closing(replicas.create_store(required_epoch=NO_EPOCH)) as store:
+        store.recover()
+        replicas.commit_steps(store, 5)
+    replicas.set_fault("b", "dead", True)
+    replicas.verify_recovery("empty")
+    replicas.set_fault("b", "dead", False)
+
+
 def test_spare_replaces_a_dead_mirror(replicas):
     with replicas.open_new_store(replacement_timeout=1) as store:
         replicas.set_fault("b", "dead", True)
         replicas.commit_steps(store, 5)
         replicas.wait_for_mirrors("d")
+        wait_until(lambda: store._writer.is_counted("d"), "the spare is a member")
         replicas.set_fault("c", "dead", True)
         replicas.commit_steps(store, 5)
     replicas.set_fault("c", "dead", False)

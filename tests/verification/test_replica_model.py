@@ -18,19 +18,28 @@ UNMIRRORED = Configuration(2, (0, 1), is_mirrored=False)
 WITH_VOTER = THREE_HOSTS._replace(voter_only_names="c")
 TWO_DETACHED = TWO_HOSTS._replace(is_detached=True)
 THREE_DETACHED = THREE_HOSTS._replace(is_detached=True)
+VOTER_DETACHED = WITH_VOTER._replace(is_detached=True)
 SPREAD_MIRRORS = Configuration(4, (0, 0), is_mirrored=True, is_directory_local=True)
+WITH_SPARE = SPREAD_MIRRORS._replace(node_hosts=(0,))
+TWO_NODES = TWO_HOSTS._replace(node_hosts=(0, 0))
 
 SPLIT_RUN = "run; partition b second; resume second b; resume run a"
 OLD_VOTER = "run; back_up a; partition b; resume run ac; crash c; restore a; heal"
 OLD_EPOCH = "run; back_up a; resume run a; restore a"
 SECOND_EPOCH = "partition c; resume run ab; restore a +0; partition b run; unpause second"
 LOST_VOTE = "partition b; pause second Read a; heal"  # the request to b has been waiting
+RESTART_WITHOUT_MIRROR = "run; back_up a +1000; crash a +0; erase_mirrors b x +0; restore a"
+RESTORE_WITHOUT_MIRROR = "run; back_up a; restore_replicas a +0; erase_mirrors b"
+SECOND_RESTORE = (
+    "run; back_up a; restore_replicas a +12; back_up a; restore_replicas a +0; crash b; "
+    "resume run a"
+)
 # For each key of `DEFECTS`, a schedule that is safe only because of that rule.
 SCHEDULES = {
     "majority": (TWO_HOSTS, SPLIT_RUN),
     "directory identity": (TWO_HOSTS, SPLIT_RUN),
-    "restarted voter, daemon": (THREE_DETACHED, OLD_VOTER),
-    "restarted voter, launcher": (THREE_DETACHED, f"{OLD_VOTER}; resume second ab"),
+    "restarted voter, daemon": (VOTER_DETACHED, OLD_VOTER),
+    "restarted voter, launcher": (VOTER_DETACHED, f"{OLD_VOTER}; resume second ab"),
     "sole voter": (TWO_DETACHED, "run; resume run a; back_up a; resume run ac; restore a"),
     "added voters": (
         THREE_HOSTS,
@@ -38,7 +47,7 @@ SCHEDULES = {
         "resume run ab",
     ),
     "second read": (
-        THREE_DETACHED,
+        VOTER_DETACHED,
         "run; lose_directory run; back_up a; pause second Read a; resume second ac; "
         f"{SECOND_EPOCH}",
     ),
@@ -59,7 +68,7 @@ SCHEDULES = {
         "run; back_up a; pause run Learn; resume run ad; partition b c; unpause; restore a +0; "
         "heal",
     ),
-    "confirmation": (THREE_DETACHED, OLD_VOTER),
+    "confirmation": (VOTER_DETACHED, OLD_VOTER),
     "agreed start": (THREE_HOSTS, "run"),
     "required epoch": (TWO_HOSTS, f"{OLD_EPOCH}; resume run ab"),
     "deployed epoch": (TWO_DETACHED, f"{OLD_EPOCH}; resume run b"),
@@ -70,15 +79,24 @@ SCHEDULES = {
         f"pause second Read b; {LOST_VOTE}; unpause",
     ),
     "omitted commits": (TWO_DETACHED, "run; back_up a; restore a; resume run a"),
-    "old disk": (SPREAD_MIRRORS, "run; back_up a; crash b +0; restore a +0; resume run acd"),
-    "disk check": (SPREAD_MIRRORS, "run; back_up a; crash b +0; restore a; resume run acd"),
-    "catch-up targets": (
-        SPREAD_MIRRORS,
-        "run; back_up a; restore a +60; kill_nodes a +50; crash b; resume run acd",
+    "continuous voters": (
+        Configuration(3, (0,), is_mirrored=False, is_detached=True),
+        "run; back_up a; pause a Prepare; resume run ab; back_up b; unpause; restore a +0; "
+        "restore b +0; resume run ab",
     ),
-    "old-disk marker": (
-        SPREAD_MIRRORS,
-        "run; back_up a; crash b +0; restore_replicas a; resume run acd",
+    "disk check": (TWO_NODES, RESTART_WITHOUT_MIRROR),
+    "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
+    "synced version": (TWO_HOSTS, RESTORE_WITHOUT_MIRROR),
+    "read quorum of an epoch": (TWO_NODES, SECOND_RESTORE),
+    "read quorum of a node": (
+        THREE_HOSTS,
+        "run; partition b; back_up a; restore_stores a +0; erase_mirrors c +0; heal",
+    ),
+    "verified store": (WITH_SPARE, "run; partition c; back_up a; partition b +0; restore a"),
+    "mirrored commit": (THREE_HOSTS, "run"),
+    "retained mirror": (
+        WITH_SPARE,
+        "run; stall_mirror b +12; partition c; partition a d +0; resume run bc",
     ),
     "current replica": (TWO_HOSTS, f"{OLD_EPOCH}; resume run a"),
     "newest replica": (TWO_HOSTS, "run; back_up a; restore a"),
@@ -175,6 +193,11 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         (TWO_DETACHED, f"{OLD_EPOCH}; resume run a"),
         SCHEDULES["former witnesses"],
         SCHEDULES["detected rollback"],
+        SCHEDULES["continuous voters"],
+        (TWO_NODES, RESTART_WITHOUT_MIRROR),
+        (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
+        (TWO_NODES, SECOND_RESTORE),
+        (SPREAD_MIRRORS, "run; back_up a; restore a +60; crash b; resume run acd"),
     ],
 )
 def test_witnessed_rollback_is_not_excused(configuration, text):
@@ -184,14 +207,30 @@ def test_witnessed_rollback_is_not_excused(configuration, text):
 @pytest.mark.parametrize(
     ("configuration", "text"),
     [
-        (TWO_HOSTS, "run; back_up a; restore_stores a +0; erase b +0; resume run ab"),
+        (TWO_HOSTS, "run; back_up a; restore a +0; erase b +0; resume run ab"),
         (TWO_HOSTS, "run; back_up a; back_up b; restore a +0; restore b"),
         (ONE_HOST, "run; back_up a; restore a; resume run a"),
-        (SPREAD_MIRRORS, "run; back_up a; restore a +60; crash b; resume run acd"),
+        (THREE_HOSTS, "run; partition c; back_up a; crash b +0; heal +0; restore a; resume run ac"),
     ],
 )
 def test_rollback_without_a_surviving_witness_is_the_limit(configuration, text):
     assert count_outcomes(list_schedules(configuration, text))["limit"]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "run; crash b",
+        "run; partition c; kill_nodes a +1000",
+        "run; crash b; stall_mirror b; crash c",
+    ],
+)
+def test_node_serves_without_one_of_its_mirrors(text):
+    for schedule in list_schedules(WITH_SPARE, text):
+        simulation = Simulation(WITH_SPARE)
+        for action in schedule.actions:
+            simulation.apply_action(action)
+        assert simulation.clients.request_counts == {0: 0}, simulation.cluster.trace
 
 
 def test_shrinking_removes_the_actions_that_do_not_matter(monkeypatch):

@@ -6,18 +6,22 @@ from dataclasses import dataclass, field, replace
 from random import Random
 from typing import NamedTuple, Self
 
+from msgspec import structs
+
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Vote, VoterState, merge_states
 from lighttime.cluster.host import HostStatus
-from lighttime.cluster.placement import commit_extents, shares
+from lighttime.cluster.placement import shares
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import DirectoryIdentity, HostEntry, Layout
 from lighttime.emulator.mirror.ownership import Owner
 from lighttime.plan.errors import InputError
+from lighttime.store import restore_guard
 from lighttime.store.history import History
 from lighttime.store.identity import NO_EPOCH
 from lighttime.store.interface import NO_FRAME, FrameId
+from lighttime.store.quorum import ReplicaState
 
 HOST_NAMES = "abcd"
 NODE_NAMES = ["x", "y"]
@@ -42,6 +46,10 @@ class Replica:
     history: History = field(default_factory=History)
     operations: frozenset[Operation] = frozenset()
     identity_epoch: int = NO_EPOCH
+    identity_host: str = ""
+
+    def is_sole_mirror(self) -> bool:
+        return [mirror.host for mirror in self.history.get_mirrors()] == [self.identity_host]
 
 
 @dataclass(frozen=True)
@@ -66,7 +74,6 @@ class Disk:
     mirrors: dict[int, Replica] = field(default_factory=dict)
     owners: dict[int, Owner] = field(default_factory=dict)
     witnesses: dict[tuple[int, int], WitnessedFrame] = field(default_factory=dict)
-    catch_up_targets: dict[int, int] = field(default_factory=dict)
     has_old_disk_marker: bool = False
 
     def copy_files(self) -> Self:
@@ -89,31 +96,8 @@ class Disk:
             *(stores, mirrors, max(epochs, default=NO_EPOCH)),
         )
 
-    def get_commit_extents(self, min_epoch: int, nodes: Collection[int] = ()) -> CommitExtents:
-        """The steps of `inventory.read_commit_extents`."""
-        stored, acknowledged, confirmed = {}, {}, {}
-        for node in nodes or range(len(self.layout.node_names) if self.layout else 0):
-            witnessed = self.witnesses.get((node, 0), WitnessedFrame())
-            sequences = [self.watermarks.get(node, NO_FRAME).sequence, witnessed.frame.sequence]
-            for replicas in (self.stores, self.mirrors):
-                replica = replicas.get(node, Replica())
-                if replica.identity_epoch >= max(0, min_epoch):
-                    history = replica.history
-                    stored[node] = max(history.sequence, stored.get(node, 0))
-                    confirmed[node] = max(history.confirmed_sequence, confirmed.get(node, 0))
-                    sequences.append(history.confirmed_sequence)
-                    if replicas is self.mirrors and history.confirmed_sequence:
-                        sequences.append(history.sequence)
-            acknowledged[node] = max(sequences)
-        targets = dict(self.catch_up_targets)
-        return CommitExtents(stored, acknowledged, confirmed, targets, self.has_old_disk_marker)
-
-    def mark_if_old(self, node: int, own: History, other: History) -> None:
-        """The steps of `HostServices._mark_disk_if_old`."""
-        layout, target = self.layout, self.catch_up_targets.get(node, 0)
-        min_epoch = layout.epoch if self.served_epoch == layout.epoch else layout.required_epoch
-        if commit_extents.needs_old_disk_marker(own, other.confirmed_sequence, min_epoch, target):
-            self.has_old_disk_marker = True
+    def get_replicas(self, is_mirror: bool) -> dict[int, Replica]:
+        return self.mirrors if is_mirror else self.stores
 
     def demote_stores(self) -> None:
         """The steps of `store_moves.demote_stores`."""
@@ -172,9 +156,54 @@ class Machine(Voter):
     has_supervisor: bool = False
     has_clock: bool = False
     running_nodes: set[int] = field(default_factory=set)
+    # Of each `RestoreGuard`, by node and whether the replica is a mirror.
+    versions: dict[tuple[int, bool], tuple[int, int]] = field(default_factory=dict)
+    installed_epoch: int | None = None  # since the daemon started
+
+    def get_inventory(self) -> HostInventory:
+        inventory = self.disk.get_inventory()
+        return structs.replace(inventory, is_continuous=inventory.epoch == self.installed_epoch)
+
+    def get_replica_state(self, node: int, is_mirror: bool) -> ReplicaState:
+        disk = self.disk
+        replica = disk.get_replicas(is_mirror).get(node, Replica())
+        version = self.versions.get((node, is_mirror))
+        is_suspect = restore_guard.is_suspect(replica.history, version, disk.has_old_disk_marker)
+        host = replica.identity_host or self.get_name()
+        return ReplicaState(
+            replica.history, replica.identity_epoch, host, not is_mirror, is_suspect
+        )
+
+    def inspect_replica(self, node: int, is_mirror: bool) -> ReplicaState:
+        """The steps of `RestoreGuard.inspect_history`."""
+        state = self.get_replica_state(node, is_mirror)
+        if state.is_suspect and state.history.sequence:
+            self.mark_disk()
+        return state
+
+    def mark_disk(self) -> None:
+        self.disk.has_old_disk_marker = True
+
+    def get_commit_extents(self, min_epoch: int) -> CommitExtents:
+        """The steps of `inventory.read_commit_extents`."""
+        disk, extents = self.disk, CommitExtents(min_epoch, {}, {}, set())
+        for node in range(len(disk.layout.node_names) if disk.layout else 0):
+            witnessed = disk.witnesses.get((node, 0), WitnessedFrame())
+            sequences = [disk.watermarks.get(node, NO_FRAME).sequence, witnessed.frame.sequence]
+            for is_mirror in (False, True):
+                state = self.get_replica_state(node, is_mirror)
+                if state.identity_epoch >= max(0, min_epoch):
+                    extents.replicas.setdefault(node, []).append(state)
+                    if (node, is_mirror) not in self.versions:
+                        extents.unverified_nodes.add(node)
+                    sequences.append(state.history.confirmed_sequence)
+                    if is_mirror and state.history.confirmed_sequence:
+                        sequences.append(state.history.sequence)
+            extents.acknowledged[node] = max(sequences)
+        return extents
 
     def kill_processes(self) -> None:
-        self.processes, self.running_nodes = {}, set()
+        self.processes, self.running_nodes, self.versions = {}, set(), {}
         self.has_supervisor = self.has_clock = False
 
     def kill_nodes(self, epoch: int) -> None:
@@ -197,6 +226,7 @@ class Machine(Voter):
             raise InputError(f"{self.label} belongs to epoch {disk.layout.epoch} already")
         self.kill_nodes(layout.epoch)
         disk.layout, disk.host, disk.failure = layout, host, ""
+        self.installed_epoch = layout.epoch
         disk.is_standby = bool(layout.base_epoch_id)
         disk.demote_stores()
 
@@ -266,6 +296,7 @@ class Cluster:
         self.cut_links: set[tuple[str, str]] = set()  # the first cannot connect to the second
         # By label: the type of the request, and perhaps its target, before which a proposer waits.
         self.breakpoints: dict[str, tuple[str, ...]] = {}
+        self.stalled_names: set[str] = set()  # a node will give up its mirror on each
         self.network = Voter("network")  # its processes are delayed messages
         self.numbers = itertools.count(1)
         self.random = Random()
@@ -322,4 +353,5 @@ class Cluster:
 
     def restart_daemon(self, machine: Machine) -> None:
         machine.kill_processes()
+        machine.installed_epoch = None
         machine.is_trusted, machine.incarnation = False, str(next(self.numbers))

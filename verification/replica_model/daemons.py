@@ -7,7 +7,6 @@ from lighttime.cluster.consensus.proposer import Role
 from lighttime.cluster.launch import deployment
 from lighttime.cluster.placement import commit_extents
 from lighttime.cluster.placement.layout import Layout
-from lighttime.store.errors import StoreError
 from verification.replica_model.cluster import NODE_NAMES, Cluster, Machine, Process, Voter
 from verification.replica_model.nodes import Clients, Node
 from verification.replica_model.oracle import Oracle, describe_epoch
@@ -38,10 +37,7 @@ class Daemon:
                     if NODE_NAMES[node] not in machine.processes:
                         process = Node(cluster, self._oracle, self._clients, machine, node)
                         machine.processes[NODE_NAMES[node]] = process.run_process()
-                if machine.disk.has_old_disk_marker:
-                    record = (yield from self._open_voters().survey_voters()).record
-                    if record.has_epoch_of(layout):
-                        yield from self._check_disk(record.has_started)
+                self._clear_old_disk_marker()
                 voters = self._open_voters() if machine.disk.host == layout.node_hosts[0] else None
                 yield from synchronize_pace(cluster, machine, layout, voters)
                 for _ in range(PEER_CHECK_INTERVAL * machine.has_clock):
@@ -89,34 +85,29 @@ class Daemon:
             return False
         if not (yield from voters.confirm_epoch(survey)):
             return False
-        if not (yield from self._check_disk(survey.record.has_started)):
-            return False
         if survey.record.has_started:
+            yield from self._check_disk()
             machine.disk.served_epoch = layout.epoch
         return True
 
-    def _check_disk(self, has_started: bool) -> Generator[None, None, bool]:
-        """The steps of `disk_check.check_disk`. Return whether all peers have answered."""
-        machine, layout = self._machine, self._layout
-        shared_nodes = commit_extents.list_shared_nodes(layout, machine.disk.host, has_started)
-        if not shared_nodes:
-            machine.disk.has_old_disk_marker &= not (layout.is_forced or has_started)
-            return True
-        min_epoch = layout.epoch if has_started else layout.required_epoch
-        had_marker, peers = machine.disk.has_old_disk_marker, {}
-        for host, nodes in shared_nodes.items():
+    def _check_disk(self) -> Process:
+        """The steps of `disk_check.check_disk`."""
+        machine, layout, peers = self._machine, self._layout, []
+        for host in layout.hosts if layout.mirror_hosts else ():
             yield
-            if not (peer := self._cluster.find_machine(machine, layout.hosts[host])):
-                return False
-            peers[layout.get_host_name(host)] = peer.disk.get_commit_extents(min_epoch, nodes)
-        yield
-        own = machine.disk.get_commit_extents(min_epoch, set().union(*shared_nodes.values()))
-        machine.disk.catch_up_targets = commit_extents.compute_catch_up_targets(own, peers.values())
-        sources = peers | {machine.get_name(): own}
-        if problem := commit_extents.describe_outdated_store(layout, peers, sources):
-            raise StoreError(problem)
-        machine.disk.has_old_disk_marker &= not had_marker
-        return True
+            if (peer := self._cluster.find_machine(machine, host)) and peer is not machine:
+                peers.append(peer.get_commit_extents(layout.epoch))
+        if commit_extents.has_old_disk(machine.get_commit_extents(layout.epoch), peers):
+            machine.mark_disk()
+
+    def _clear_old_disk_marker(self) -> None:
+        """The steps of `disk_check.clear_old_disk_marker`."""
+        machine, epoch = self._machine, self._layout.epoch
+        if machine.disk.has_old_disk_marker and machine.disk.served_epoch == epoch:
+            extents = machine.get_commit_extents(epoch)
+            machine.disk.has_old_disk_marker = bool(
+                extents.unverified_nodes or extents.has_suspects()
+            )
 
 
 def synchronize_pace(

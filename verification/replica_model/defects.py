@@ -10,8 +10,10 @@ from lighttime.cluster.placement import commit_extents, epochs, witnesses
 from lighttime.cluster.placement.epochs import find_required_epoch
 from lighttime.cluster.placement.layout import DirectoryIdentity
 from lighttime.emulator.mirror import ownership
-from lighttime.store import history
-from lighttime.store.history import History, ReplicaSelection
+from lighttime.store import history, quorum, restore_guard
+from lighttime.store.history import History
+from lighttime.store.quorum import ReplicaSelection, ReplicaState
+from verification.replica_model.cluster import Machine
 
 
 def return_result(result):
@@ -57,6 +59,23 @@ def survey_once(targets, known, role):
         return end.value
 
 
+def trust_restarted_voters(survey, inventories, may_lack_start=Survey.may_lack_start):
+    return may_lack_start(survey, [replace(item, is_continuous=True) for item in inventories])
+
+
+def skip_mirrors_after_restart(selection, _, can_skip=ReplicaSelection.can_skip_mirrors):
+    return can_skip(selection, True)
+
+
+def count_new_mirrors(mirrors, synced_sequences, _, find_sequence=quorum.find_mirrored_sequence):
+    return find_sequence(mirrors, synced_sequences, 1 << 60)
+
+
+def select_first_source(selection):
+    items = selection.replicas.items()
+    return next((host for host, replica in items if selection._is_current(replica)), None)
+
+
 # By the disabled rule: an object, its attribute and the replacement.
 DEFECTS = {
     "majority": (EpochRecord, "has_majority", lambda self, names: bool(names)),
@@ -84,13 +103,18 @@ DEFECTS = {
     ),
     "listed vote": (Survey, "has_reached_hosts", lambda *_: True),
     "omitted commits": (commit_extents, "describe_outdated_store", lambda *_: ""),
-    "old disk": (commit_extents, "_has_old_disk", lambda *_: False),
-    "disk check": (commit_extents, "list_shared_nodes", lambda *_: {}),
-    "catch-up targets": (commit_extents, "compute_catch_up_targets", lambda *_: {}),
-    "old-disk marker": (commit_extents, "needs_old_disk_marker", lambda *_: False),
-    "current replica": (ReplicaSelection, "_check_currency", lambda _, h, __: h.sequence > 0),
-    "newest replica": (History, "is_newer_than", lambda *_: False),
-    "replacement": (history, "check_replacement", lambda *_: None),
+    "continuous voters": (Survey, "may_lack_start", trust_restarted_voters),
+    "disk check": (commit_extents, "has_old_disk", lambda *_: False),
+    "old-disk marker": (Machine, "mark_disk", lambda _: None),
+    "synced version": (restore_guard, "is_suspect", lambda _, __, is_disk_old: is_disk_old),
+    "read quorum of an epoch": (commit_extents, "has_read_quorum", lambda *_: True),
+    "read quorum of a node": (quorum, "has_read_quorum", lambda *_: True),
+    "verified store": (ReplicaSelection, "can_skip_mirrors", skip_mirrors_after_restart),
+    "mirrored commit": (quorum, "find_mirrored_sequence", lambda *_: 1 << 60),
+    "retained mirror": (quorum, "find_mirrored_sequence", count_new_mirrors),
+    "current replica": (ReplicaState, "is_complete", lambda self, _: self.history.sequence > 0),
+    "newest replica": (ReplicaSelection, "select_source", select_first_source),
+    "replacement": (History, "has_frame_of", lambda *_: True),
     "mirror's owner": (ownership, "find_blocking_term", lambda *_: None),
     "fencing": (ownership, "check_epoch", lambda *_: None),
     "witness hosts": (witnesses, "list_witness_hosts", lambda layout: [[]] * len(layout.hosts)),

@@ -64,21 +64,22 @@ class EpochProposal:
         if self._layout.is_forced:
             return False
         listed = self._reach_hosts()
-        omitted = {
-            voter.label: voter.disk.copy_files()
+        others = [
+            voter
             for voter in voters.list_answering_voters(survey).difference(listed)
             if isinstance(voter, Machine) and self._cluster.can_reach(self._source, voter)
-        }
+        ]
+        omitted = {machine.label: machine.disk.copy_files() for machine in others}
 
         def read_sources() -> dict[str, commit_extents.CommitExtents]:
             return {
-                host.name: machine.disk.get_commit_extents(required_epoch)
+                host.name: machine.get_commit_extents(required_epoch)
                 for host, machine in zip(self._hosts, listed, strict=True)
             }
 
         witnesses = read_sources() | {
-            f"omitted {label}": disk.get_commit_extents(required_epoch)
-            for label, disk in omitted.items()
+            f"omitted {machine.label}": machine.get_commit_extents(required_epoch)
+            for machine in others
         }
         for _ in range(COMMIT_TIMEOUT):
             if not commit_extents.describe_outdated_store(self._layout, witnesses, read_sources()):
@@ -95,7 +96,7 @@ class EpochProposal:
         is_deployed = self._is_known_deployed()
 
         def plan_layout() -> Layout:
-            inventories = [machine.disk.get_inventory() for machine in self._reach_hosts()]
+            inventories = [machine.get_inventory() for machine in self._reach_hosts()]
             may_have_started = is_deployed and survey.may_lack_start(inventories)
             epoch = epochs.find_required_epoch(
                 layout, survey.record.has_started, inventories, may_have_started

@@ -4,6 +4,7 @@ from lighttime.cluster.consensus.proposer import Role
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.launch import deployment
 from lighttime.cluster.placement.layout import HostEntry, Layout, choose_mirror_host
+from lighttime.cluster.placement.mirrors import place_second_mirrors
 from lighttime.plan.errors import InputError
 from verification.replica_model.cluster import (
     HOST_NAMES,
@@ -29,9 +30,11 @@ class Launcher:
         host_count = sum(not host.voter_only for host in hosts)
         node_hosts = list(configuration.node_hosts)
         mirror_hosts = [choose_mirror_host(*item, host_count) for item in enumerate(node_hosts)]
+        mirror_hosts = mirror_hosts if configuration.is_mirrored else []
         layout = Layout(
             *("0" * 16, NODE_NAMES[: len(node_hosts)], node_hosts, 1.0, hosts),
-            mirror_hosts=mirror_hosts if configuration.is_mirrored else [],
+            mirror_hosts=mirror_hosts,
+            second_mirror_hosts=place_second_mirrors(node_hosts, mirror_hosts, host_count),
             epoch_id="0",
             directory=self.directory.identity,
         )

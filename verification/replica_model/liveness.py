@@ -3,7 +3,8 @@
 from collections.abc import Callable
 from random import Random
 
-from verification.replica_model.cluster import HOST_NAMES, Machine, RunDirectory
+from lighttime.store.history import History
+from verification.replica_model.cluster import HOST_NAMES, Machine, Replica, RunDirectory
 from verification.replica_model.oracle import ViolationError
 from verification.replica_model.schedules import SETTLING_STEP_COUNT, Action
 from verification.replica_model.simulation import REQUEST_COUNT, Simulation
@@ -30,23 +31,45 @@ def _has_majority(
     return 2 * vote_count > voter_count
 
 
-def _has_only_copy_on_old_disk(machines: list[Machine], min_epoch: int) -> bool:
+def _list_reliable_replicas(machines: list[Machine], min_epoch: int) -> list[tuple[int, Replica]]:
     """One outdated replica shows that a disk is old, which makes its others doubtful."""
+    replicas = [item for machine in machines for item in machine.disk.list_replicas(min_epoch)]
+    reliable = []
     for machine in machines:
         own = machine.disk.list_replicas(min_epoch)
-        others = [
-            item for m in machines if m is not machine for item in m.disk.list_replicas(min_epoch)
-        ]
         is_old = machine.disk.has_old_disk_marker or any(
             node == other_node and other.history.confirmed_sequence > replica.history.sequence
             for node, replica in own
-            for other_node, other in others
+            for other_node, other in replicas
+            if _is_store(replica) or replica.is_sole_mirror()
         )
-        targets = machine.disk.catch_up_targets  # only a disk that was shown to be old has any
-        nodes = {n for n, replica in own if is_old or replica.history.sequence < targets.get(n, 0)}
-        if nodes - dict(others).keys():
-            return True
-    return False
+        is_old |= any(
+            replica.history.get_version()[1:] < version
+            for (node, is_mirror), version in machine.versions.items()
+            if (replica := machine.disk.get_replicas(is_mirror).get(node))
+        )
+        reliable += [] if is_old else own
+    return reliable
+
+
+def _is_store(replica: Replica) -> bool:
+    return all(member.host == replica.identity_host for member in replica.history.members[:1])
+
+
+def _lacks_read_quorum(machines: list[Machine], min_epoch: int, node: int) -> bool:
+    """One of two mirrors may lag, so it needs the other one that the newest replica names."""
+    reliable = [item for n, item in _list_reliable_replicas(machines, min_epoch) if n == node]
+    if not reliable:
+        return True
+    histories = (
+        r.history for m in machines for n, r in m.disk.list_replicas(min_epoch) if n == node
+    )
+    mirrors = max(histories, key=History.get_version).get_mirrors()
+    sequences = {item.identity_host: item.history.sequence for item in reliable}
+    return not (
+        any(_is_store(item) or item.identity_epoch > min_epoch for item in reliable)
+        or all(sequences.get(host, -1) >= first_sequence for host, first_sequence in mirrors)
+    )
 
 
 def _has_sufficient_disks(
@@ -64,9 +87,9 @@ def _has_sufficient_disks(
         epochs.append(layout.epoch)  # no disk is left to show that it has not served
     if max(epochs) < 0:
         return True
-    if _has_only_copy_on_old_disk(machines, max(epochs)):
-        return False
     for node in range(len(layout.node_names)):
+        if _lacks_read_quorum(machines, max(epochs), node):
+            return False
         operations = {item for item in oracle.confirmed if item.node == node}
         replicas = [m.disk.stores[node] for m in machines if node in m.disk.stores]
         replicas += [m.disk.mirrors[node] for m in machines if node in m.disk.mirrors]
@@ -108,6 +131,7 @@ def _end_faults(simulation: Simulation, names: str) -> None:
     """Leave only the hosts `names` up, on a reliable network and without a launcher."""
     cluster = simulation.cluster
     cluster.is_lossy = False
+    cluster.stalled_names.clear()
     cluster.network.processes.clear()
     for label in cluster.directories:
         simulation.detach(label)

@@ -1,16 +1,21 @@
 """A node's process: `DiskStore.recover`, and then a commit for each request of a client."""
 
+from collections import deque
 from collections.abc import Generator
 from dataclasses import dataclass, field, replace
+
+from msgspec import structs
 
 from lighttime.cluster.placement import witnesses
 from lighttime.emulator.mirror import ownership
 from lighttime.emulator.mirror.ownership import Owner
 from lighttime.store import history as histories
+from lighttime.store import quorum
 from lighttime.store.errors import FencedError, RolledBackStoreError, StoreError
-from lighttime.store.history import History, ReplicaSelection
+from lighttime.store.history import History
 from lighttime.store.interface import NO_FRAME
-from lighttime.store.log_format import Incarnation
+from lighttime.store.log_format import Incarnation, Member
+from lighttime.store.quorum import OWN_REPLICA, ReplicaSelection
 from verification.replica_model.cluster import (
     Cluster,
     Machine,
@@ -37,30 +42,50 @@ class Node:
         self._cluster, self._oracle, self._clients = cluster, oracle, clients
         self._machine, self._node = machine, node
         self._disk, self._layout = machine.disk, machine.disk.layout
-        self._mirror_hosts = self._layout.get_replica_hosts(node)[1:]
+        self._hosts = {host.name: host for host in self._layout.hosts}
         self._witness_hosts = witnesses.list_witness_hosts(self._layout)[self._disk.host]
         # A forced epoch ignores the frames that were witnessed before it.
         self._witness_key = node, self._layout.epoch if self._layout.is_forced else 0
         self._claim = Owner()
+        self._links: dict[str, Process] = {}  # by the host of the mirror
+        self._spares: deque[str] = deque()
+        self._sent_store = Replica()  # its last frame may not be on the node's disk yet
+        self._synced_sequences: dict[str, int] = {}
+        self._durable_sequence = 0
 
     def run_process(self) -> Process:
+        for _ in self._run_main_thread():
+            yield
+            for link in list(self._links.values()):
+                if len(self._links) == 1 or self._cluster.random.random() < 0.7:
+                    next(link)
+
+    def _run_main_thread(self) -> Process:
         yield from self._recover_store()
+        while self._disk.served_epoch != self._layout.epoch and not self._is_redundant():
+            yield
+            yield from self._update_members()
         self._machine.running_nodes.add(self._node)
         while True:
             yield
+            yield from self._update_members()
             if self._machine.has_clock and self._clients.request_counts.get(self._node, 0) > 0:
                 yield from self._serve_client()
 
     def _get_store(self) -> Replica:
         return self._disk.stores.get(self._node, Replica())
 
+    def _find_server(self, name: str) -> Machine | None:
+        machine = self._cluster.find_machine(self._machine, self._hosts[name])
+        return (
+            machine if machine and machine.has_supervisor and machine.get_name() == name else None
+        )
+
     def _connect_host(self, host: int) -> Generator[None, None, Machine]:
         """Wait until the mirror server with the expected name answers."""
-        entry = self._layout.hosts[host]
         while True:
             yield
-            machine = self._cluster.find_machine(self._machine, entry)
-            if machine and machine.has_supervisor and machine.get_name() == entry.name:
+            if machine := self._find_server(self._layout.get_host_name(host)):
                 return machine
 
     def _claim_mirror(self, machine: Machine) -> int | None:
@@ -75,13 +100,15 @@ class Node:
         old = replicas.get(self._node, Replica())
         self._oracle.check_replacement(machine, old, new)
         self._oracle.record_catch_up(machine, old, new)
-        replicas[self._node] = replace(new, identity_epoch=old.identity_epoch)
+        replicas[self._node] = replace(old, history=new.history, operations=new.operations)
         if old.identity_epoch == self._layout.epoch:
             self._oracle.record_operations(machine, new.operations)
 
     def _complete_replica(self, machine: Machine, replicas: dict[int, Replica]) -> None:
         replica = replicas[self._node]
-        replicas[self._node] = replace(replica, identity_epoch=self._layout.epoch)
+        replicas[self._node] = replace(
+            replica, identity_epoch=self._layout.epoch, identity_host=machine.get_name()
+        )
         self._oracle.record_operations(machine, replica.operations)
 
     def _recover_store(self) -> Process:
@@ -90,24 +117,19 @@ class Node:
         if layout.is_forced and not has_served:
             disk.watermarks.pop(node, None)
         store, watermark = self._get_store(), disk.watermarks.get(node, NO_FRAME)
+        own = self._machine.get_replica_state(node, False)
+        if layout.mirror_hosts:
+            own = self._open_replica(self._machine, False)
         selection = ReplicaSelection(
-            *("the store", store.history, store.identity_epoch),
+            *("the store", structs.replace(own, is_suspect=False), layout.epoch),
             layout.epoch if has_served else layout.required_epoch,
             max(int(layout.has_stores or has_served), watermark.sequence),
         )
         self._claim = Owner(layout.epoch, store.history.term + 1, next(self._cluster.numbers))
-        previous_hosts = [] if has_served else layout.get_previous_mirrors(node)
-        for host in (*previous_hosts, *self._mirror_hosts):
-            machine = yield from self._connect_host(host)
-            while (term := self._claim_mirror(machine)) is not None:
-                self._claim = self._claim._replace(term=term + 1)
-            mirror = machine.disk.mirrors.get(node, Replica())
-            disk.mark_if_old(node, selection.history, mirror.history)
-            machine.disk.mark_if_old(node, mirror.history, selection.history)
-            if selection.is_superseded_by("its mirror", mirror.history, mirror.identity_epoch):
-                yield
-                self._write_replica(self._machine, disk.stores, mirror)
-                selection.record_replacement(mirror.history)
+        members = []
+        if layout.mirror_hosts:
+            selection.add_replica(OWN_REPLICA, own)
+            members = yield from self._catch_up(selection, has_served)
         frames, witnessed_operations = [watermark], set()
         consulted_hosts = witnesses.list_consulted_hosts(layout, disk.host, has_served)
         for host in consulted_hosts:
@@ -126,9 +148,107 @@ class Node:
             histories.check_witnessed_frame(history, frame, "the store", "a witness")
         sequence = history.sequence + 1
         incarnations = [*history.incarnations, Incarnation(*self._claim, sequence)]
-        history = History(incarnations, self._claim.term, sequence, history.confirmed_sequence)
-        yield from self._commit_frame(replace(self._get_store(), history=history))
+        self._durable_sequence = confirmed = history.confirmed_sequence
+        history = History(incarnations, self._claim.term, sequence, confirmed, members)
+        yield
+        self._sent_store = replace(self._get_store(), history=history)
+        self._sync_store(self._sent_store)
+        hosts = [mirror.host for mirror in history.get_mirrors()]
+        hosts += [self._spares.popleft() for _ in layout.get_mirrors(node)[len(hosts) :]]
+        self._links = {host: self._run_link(host) for host in hosts}
+        yield from self._commit_frame(self._sent_store)
         self._complete_replica(self._machine, disk.stores)
+
+    def _open_replica(self, machine: Machine, is_mirror: bool) -> quorum.ReplicaState:
+        self._oracle.record_opening(machine, self._node, is_mirror)
+        return machine.inspect_replica(self._node, is_mirror)
+
+    def _open_mirror(self, machine: Machine, synced_sequence: int = 0) -> quorum.ReplicaState:
+        """The steps of `_Session._inspect_state`."""
+        state, own = machine.get_replica_state(self._node, True), self._get_store().history
+        is_behind = state.history.sequence < synced_sequence
+        is_behind |= quorum.is_rolled_back(state, own.confirmed_sequence)
+        if is_behind and state.history.get_epoch() == self._layout.epoch:
+            machine.mark_disk()
+        return self._open_replica(machine, True)
+
+    def _catch_up(
+        self, selection: ReplicaSelection, has_served: bool
+    ) -> Generator[None, None, list[Member]]:
+        """The steps of `MirrorClient.catch_up`."""
+        layout, node = self._layout, self._node
+        members = [Member(layout.get_host_name(host)) for host in layout.get_replica_hosts(node)]
+        previous, spares = (
+            list(map(layout.get_host_name, hosts))
+            for hosts in (layout.get_previous_mirrors(node), layout.list_spare_hosts(node))
+        )
+        previous = [] if has_served else previous
+        candidates = [*(member.host for member in members[1:]), *spares]
+        known = [*previous, *candidates]
+        selection.needs_quorum &= not layout.is_forced
+        is_verified = selection.can_skip_mirrors((node, False) in self._machine.versions)
+        while not is_verified and (hosts := selection.list_pending_hosts(members, previous, known)):
+            yield
+            hosts += [host for host in known if host not in selection.replicas]
+            if host := next(filter(self._find_server, hosts), None):
+                machine = self._find_server(host)
+                while (term := self._claim_mirror(machine)) is not None:
+                    self._claim = self._claim._replace(term=term + 1)
+                selection.add_replica(host, self._open_mirror(machine))
+                if selection.is_store_rolled_back():
+                    self._machine.mark_disk()
+                if selection.list_pending_hosts(members, previous, known) == [host]:
+                    mirror = machine.disk.mirrors[node]
+                    yield
+                    self._write_replica(self._machine, self._disk.stores, mirror)
+                    selection.record_replacement(mirror.history)
+        members = selection.list_members(members)
+        self._spares = deque(h for h in candidates if h not in (item.host for item in members))
+        return members
+
+    def _create_frame(self, **changes: object) -> History:
+        history = self._get_store().history
+        if self._machine.has_clock:
+            changes["confirmed_sequence"] = self._durable_sequence
+        return structs.replace(history, sequence=history.sequence + 1, **changes)
+
+    def _is_redundant(self) -> bool:
+        history = self._get_store().history
+        sequences = self._synced_sequences
+        return all(sequences.get(host, 0) >= history.sequence for host, _ in history.get_mirrors())
+
+    def _update_members(self) -> Process:
+        """The steps of `LinkSet._update_membership`, whether or not the other mirror answers."""
+        store, sequences = self._get_store(), self._synced_sequences
+        mirrors = store.history.get_mirrors()
+        hosts = [mirror.host for mirror in mirrors]
+        counted = {host for host, sequence in mirrors if sequence <= self._durable_sequence}
+        for host in list(self._links):
+            if not counted - {host}:
+                continue
+            is_lost = host in self._cluster.stalled_names
+            is_late = host not in sequences and self._cluster.random.random() < 0.05
+            if is_lost:
+                self._cluster.stalled_names.remove(host)
+                self._spares.append(host)
+                del self._links[host]
+                sequences.pop(host, None)
+                new_host = self._spares.popleft()
+                self._links[new_host] = self._run_link(new_host)
+            if host in hosts and (is_lost or is_late):
+                hosts.remove(host)
+            elif host not in hosts and host in sequences:
+                hosts.append(host)
+            else:
+                continue
+            self._cluster.log_event(f"node {self._node} has the mirrors {','.join(hosts)}")
+            members = quorum.change_mirrors(
+                store.history.members, hosts, store.history.sequence + 1
+            )
+            yield from self._commit_frame(
+                replace(store, history=self._create_frame(members=members))
+            )
+            return
 
     def _serve_client(self) -> Process:
         """Accept a bundle, or deliver the oldest one and commit its acknowledgement."""
@@ -150,7 +270,7 @@ class Node:
         bundle = min(held) if held and random.random() < 0.4 else number
         sequence = store.history.sequence
         operation = Operation(number, node, sequence + 1, bundle)
-        history = History(store.history.incarnations, self._claim.term, sequence + 1, sequence)
+        history = self._create_frame(confirmed_sequence=sequence)
         store = replace(store, history=history, operations=store.operations | {operation})
         yield from self._commit_frame(store)
         self._disk.watermarks[node] = history.identify_frame(history.sequence)
@@ -161,13 +281,22 @@ class Node:
             receipt = WitnessedFrame(history.get_servable_frame(), store.operations)
             self._clients.receipts[node] = receipt
 
+    def _sync_store(self, store: Replica) -> None:
+        self._write_replica(self._machine, self._disk.stores, store)
+        if store.history.members:
+            self._machine.versions[self._node, False] = store.history.get_version()[1:]
+
     def _commit_frame(self, store: Replica) -> Process:
         """A mirror may sync the last frame of `store` before the node does, but a witness not."""
+        history = store.history
         if self._witness_hosts or self._cluster.random.random() < 0.5:
             yield
-            self._write_replica(self._machine, self._disk.stores, store)
-        for host in self._mirror_hosts:
-            yield from self._write_mirror(host, store)
+            self._sync_store(store)
+        self._sent_store = store
+        while history.members and history.sequence > quorum.find_mirrored_sequence(
+            history.get_mirrors(), self._synced_sequences, self._durable_sequence
+        ):
+            yield
         for host in self._witness_hosts[:1] if store.history.confirmed_sequence else []:
             machine = yield from self._connect_host(host)
             ownership.check_epoch(self._layout.epoch, machine.disk.layout.epoch)
@@ -177,20 +306,36 @@ class Node:
                 machine.disk.witnesses[self._witness_key] = WitnessedFrame(frame, store.operations)
                 self._oracle.record_operations(machine, store.operations)
         yield
-        self._write_replica(self._machine, self._disk.stores, store)
+        self._sync_store(store)
+        self._durable_sequence = history.sequence
 
-    def _write_mirror(self, host: int, store: Replica) -> Process:
+    def _run_link(self, host: str) -> Process:
+        """The steps of `MirrorLink`, and of the sessions of its server."""
         node = self._node
         while True:
-            machine = yield from self._connect_host(host)
+            yield
+            if not (machine := self._find_server(host)):
+                continue
             disk, session = machine.disk, machine.processes
             if self._claim_mirror(machine) is not None:
                 raise FencedError("another incarnation owns its mirror")
-            old_history = disk.mirrors.get(node, Replica()).history
-            disk.mark_if_old(node, old_history, store.history)
-            histories.check_replacement(old_history, store.history, "its mirror", "the store")
-            self._write_replica(machine, disk.mirrors, store)
-            yield
-            if machine.processes is session and disk.owners[node] == self._claim:
-                self._complete_replica(machine, disk.mirrors)
-                return
+            old_history = self._open_mirror(machine, self._synced_sequences.get(host, 0)).history
+            histories.check_replacement(
+                old_history, self._sent_store.history, "a mirror", "the store"
+            )
+            store = None
+            while self._is_connected(host, machine, session):
+                if store is not self._sent_store:
+                    store = self._sent_store
+                    self._write_replica(machine, disk.mirrors, store)
+                    yield
+                    if not self._is_connected(host, machine, session):
+                        break
+                    self._complete_replica(machine, disk.mirrors)
+                    machine.versions[node, True] = store.history.get_version()[1:]
+                    self._synced_sequences[host] = store.history.sequence
+                yield
+
+    def _is_connected(self, host: str, machine: Machine, session: dict[str, Process]) -> bool:
+        is_open = machine.processes is session and self._find_server(host) is machine
+        return is_open and machine.disk.owners.get(self._node) == self._claim

@@ -9,8 +9,9 @@ declares the disk lost:
 - for a record, by a `resume` that the disk does not answer. Only the run directory that began the
   epoch may declare a host lost in that way, and any `resume` a run directory.
 
-A restored host also witnesses all operations that it has lost once one of its replicas catches up
-with frames that were confirmed before the restore, unless another disk has been rolled back too.
+A restored host also witnesses all operations that it has lost once its store or a sole mirror
+catches up with frames that were confirmed before the restore. If its processes have kept running,
+it witnesses those of each replica that is opened. Neither holds if another disk is rolled back too.
 
 A fact may be contradicted only if an old copy has replaced a disk that had it, and no witness is
 left among those whom the contradicting hosts know. That is the stated limit. Empty disks, lost run
@@ -114,6 +115,7 @@ class Oracle:
             for node, replica in machine.disk.list_replicas(epoch)
             for other_node, other in others
             if node == other_node and other.history.confirmed_sequence > replica.history.sequence
+            if replica is machine.disk.stores.get(node) or replica.is_sole_mirror()
         ]
 
     def record_catch_up(self, machine: Machine, old: Replica, new: Replica) -> None:
@@ -122,6 +124,13 @@ class Oracle:
             del self._outdated_replicas[machine]
             for operation in self.confirmed:
                 if self._restored_voters[operation] == {machine}:
+                    self._detectors[operation].add(machine)
+
+    def record_opening(self, machine: Machine, node: int, is_mirror: bool) -> None:
+        replica = machine.disk.get_replicas(is_mirror).get(node)
+        if replica and (node, is_mirror) in machine.versions:
+            for operation in self.confirmed.keys() - replica.operations:
+                if operation.node == node and machine in self._restored_voters[operation]:
                     self._detectors[operation].add(machine)
 
     def record_first_installation(self, machine: Machine, directory: RunDirectory) -> None:

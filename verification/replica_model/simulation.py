@@ -206,6 +206,18 @@ class Simulation:
             self.oracle.record_disk_fault(machine, is_old_copy=True)
             self.oracle.record_restore(machine)
 
+    def erase_mirrors(self, name: str, *node_names: str) -> None:
+        """Delete the mirrors of `node_names`, or else all, under a running daemon."""
+        machine = self.get_machine(name)
+        machine.processes = dict(machine.processes)
+        for node_name in node_names or NODE_NAMES:
+            machine.disk.mirrors.pop(NODE_NAMES.index(node_name), None)
+        self.oracle.record_disk_fault(machine, is_old_copy=False)
+
+    def stall_mirror(self, name: str) -> None:
+        """The next node with two mirrors drops the one on the host, and begins a spare one."""
+        self.cluster.stalled_names.add(name)
+
     def restore_stores(self, name: str) -> None:
         """Restore only the stores and their watermarks, and kill the nodes before they notice."""
         if (backup := self._backups.get(name)) and (machine := self.get_machine(name)).disk.layout:

@@ -145,6 +145,8 @@ class DiskStore:
                 group.members = state.members
                 self._writer.submit_group(group, wait=True)
                 self._store_identity(identity)
+                if self._replicator is not None and identity.epoch > self._required_epoch:
+                    self._replicator.wait_for_redundancy()
             resources.callback(self._payloads.submit_changes)
             self._resources = resources.pop_all()
         self._is_open = True

@@ -43,7 +43,9 @@ class Member(NamedTuple):
     """The host of one of a node's replicas."""
 
     host: str
-    first_sequence: int = 0  # of the frame that adds it, if it has replaced a mirror
+    first_sequence: int = (
+        0  # of the frame that adds it, unless it is a member since the epoch began
+    )
 
 
 class Frame(msgspec.Struct, array_like=True, gc=False):
@@ -61,7 +63,7 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
     # All incarnations so far; set in a snapshot and in the first frame of an incarnation.
     incarnations: list[Incarnation] = []
     confirmed_sequence: int = 0  # the last durable frame at this one's writing, if the clock ran
-    # The store, then its mirrors; set like `incarnations`, and in a frame that replaces a mirror.
+    # The store, then its mirrors; set like `incarnations`, and in a frame that changes them.
     members: list[Member] = []
 
 

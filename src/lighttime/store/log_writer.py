@@ -14,7 +14,7 @@ from lighttime.store.history import History
 from lighttime.store.interface import NO_FRAME, FrameId
 from lighttime.store.ledger_archive import compress_large_rows
 from lighttime.store.log_format import Frame, Incarnation, Member, Piece
-from lighttime.store.quorum import find_mirrored_sequence
+from lighttime.store.quorum import change_mirrors, find_mirrored_sequence
 from lighttime.store.replica import VERIFY_INTERVAL_SECONDS, Replica
 from lighttime.store.watermark import Watermark
 
@@ -95,7 +95,7 @@ class LogWriter:
         self._pending: CommitGroup | None = None
         self._in_flight: deque[tuple[int, int]] = deque()  # (sequence, ticket), locally durable
         self._members: list[Member] = []
-        self._replacement: tuple[str, str] | None = None  # of a mirror's host, in the next frame
+        self._next_mirror_hosts: list[str] = []  # set if the next frame changes them
         self._mirrored_sequences: dict[str, int] = {}  # by host
         self._written_ticket = 0
         self._witnessed_sequence = 0
@@ -125,12 +125,15 @@ class LogWriter:
         self._send_frame = send_frame
         self._record_sync = record_sync
         self._awaits_acknowledgements = True
-        self._is_asynchronous = len(members) > 2  # `replace_mirror` writes from another thread
 
-    def replace_mirror(self, old_host: str, new_host: str) -> None:
-        """Name the new mirror in the next frame, which only the retained one can make durable."""
+    def permit_mirror_changes(self) -> None:
+        """Call this before the first commit. The writer's thread then writes all frames."""
+        self._is_asynchronous = True
+
+    def change_mirrors(self, hosts: list[str]) -> None:
+        """Name `hosts` in the next frame, which only a retained mirror can make durable."""
         with self._lock:
-            self._replacement = old_host, new_host
+            self._next_mirror_hosts = hosts
             self._condition.notify_all()
 
     def is_counted(self, host: str) -> bool:
@@ -173,7 +176,7 @@ class LogWriter:
 
     def submit_group(self, group: CommitGroup, wait: bool) -> int:
         """Return the ticket of `group`; with `wait`, once it is durable."""
-        self._raise_failure()
+        self.raise_failure()
         self.issued_ticket = group.ticket = self.issued_ticket + 1
         if wait and not self._is_asynchronous:
             self._write_group(group)
@@ -201,7 +204,7 @@ class LogWriter:
     def clear_notification(self) -> None:
         """Make the notification descriptor unreadable, and raise any failure of another thread."""
         if self._is_notified:
-            self._raise_failure()
+            self.raise_failure()
             with self._lock:
                 self._is_notified = self._error is not None
                 if not self._is_notified:
@@ -234,10 +237,10 @@ class LogWriter:
     def _wait_until_durable(self) -> None:
         with self._lock:
             while self.durable_ticket < self.issued_ticket:
-                self._raise_failure()
+                self.raise_failure()
                 self._condition.wait()
 
-    def _raise_failure(self) -> None:
+    def raise_failure(self) -> None:
         if self._error is not None:
             raise self._error
 
@@ -275,7 +278,7 @@ class LogWriter:
         timeout = None if self._preserve_commits is None else VERIFY_INTERVAL_SECONDS
         with self._lock:
             while not self._is_closing and self._error is None:
-                is_due = self._pending is not None or self._replacement is not None
+                is_due = self._pending is not None or self._next_mirror_hosts
                 if is_due and len(self._in_flight) < _MAX_FRAMES_IN_FLIGHT:
                     return self._take_pending_group()
                 if not self._condition.wait(timeout):
@@ -287,12 +290,9 @@ class LogWriter:
         if group is None:
             group = CommitGroup()
             group.ticket, group.payload_size = self._written_ticket, self.replica.payload_size
-        if self._replacement is not None:
-            (old_host, new_host), self._replacement = self._replacement, None
-            member = Member(new_host, self.replica.version.sequence + 1)
-            members = [member if item.host == old_host else item for item in self._members]
-            group.members = self._members = members
-            self._mirrored_sequences.pop(old_host, None)
+        if hosts := self._next_mirror_hosts:
+            sequence, self._next_mirror_hosts = self.replica.version.sequence + 1, []
+            group.members = self._members = change_mirrors(self._members, hosts, sequence)
         return group
 
     def _write_group(self, group: CommitGroup) -> None:

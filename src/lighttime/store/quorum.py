@@ -4,7 +4,7 @@ A frame is durable on the store and any one mirror. The store alone, or else all
 therefore have every confirmed frame: they are a *read quorum*. docs/storage.md has the rules.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -45,11 +45,21 @@ def find_mirrored_sequence(
     return max((synced_sequences.get(host, 0) for host in hosts), default=0)
 
 
-def is_rolled_back(replica: ReplicaState, peers: Collection[ReplicaState]) -> bool:
+def change_mirrors(members: list[Member], hosts: list[str], sequence: int) -> list[Member]:
+    """Return the members from frame `sequence` on. `hosts` must retain a mirror that counts."""
+    kept = {item.host: item for item in members[1:]}
+    return [members[0], *(kept.get(host, Member(host, sequence)) for host in hosts)]
+
+
+def is_rolled_back(replica: ReplicaState, confirmed_sequence: int) -> bool:
     """Return whether the complete `replica` lacks a frame that needed it to be confirmed."""
-    is_in_every_commit = replica.is_writer() or len(replica.history.get_mirrors()) < 2
-    sequence = replica.history.sequence
-    return is_in_every_commit and any(p.history.confirmed_sequence > sequence for p in peers)
+    is_sole_mirror = all(item.host == replica.host for item in replica.history.get_mirrors())
+    is_in_every_commit = is_sole_mirror or replica.is_writer()
+    return is_in_every_commit and replica.history.sequence < confirmed_sequence
+
+
+def find_confirmed_sequence(replicas: Iterable[ReplicaState]) -> int:
+    return max((item.history.confirmed_sequence for item in replicas), default=0)
 
 
 def _find_newest(replicas: Collection[ReplicaState]) -> History:
@@ -66,12 +76,11 @@ def has_read_quorum(replicas: Collection[ReplicaState], required_epoch: int) -> 
     counted = [item for item in complete if not item.is_suspect]
     if not counted:
         return False
-    mirrors = _find_newest(complete).get_mirrors()
-    if len(mirrors) < 2 or any(i.is_writer() or i.is_complete(required_epoch + 1) for i in counted):
+    if any(item.is_writer() or item.is_complete(required_epoch + 1) for item in counted):
         return True
     return all(
         any(item.host == host and item.history.sequence >= first_sequence for item in counted)
-        for host, first_sequence in mirrors
+        for host, first_sequence in _find_newest(complete).get_mirrors()
     )
 
 
@@ -98,10 +107,13 @@ class ReplicaSelection:
         is_suspect = replica.is_suspect and self.required_epoch == self._epoch
         self.replicas[host] = replace(replica, is_suspect=is_suspect)
 
-    def can_skip_mirrors(self) -> bool:
-        """Return whether a store whose `RestoreGuard` has a version needs no comparison."""
-        has_served = self.required_epoch == self._epoch
-        return has_served and len(self.history.get_mirrors()) > 1 and self.can_continue()
+    def can_skip_mirrors(self, has_synced_version: bool) -> bool:
+        """Return whether the store is known to be intact, so that one of two mirrors may be down.
+
+        `has_synced_version` says that its `RestoreGuard` would have revealed a restore.
+        """
+        is_verified = has_synced_version and self.required_epoch == self._epoch
+        return is_verified and len(self.history.get_mirrors()) > 1 and self.can_continue()
 
     def list_members(self, initial_members: list[Member]) -> list[Member]:
         """Return the node's replicas, as far as the compared ones show them."""
@@ -121,8 +133,8 @@ class ReplicaSelection:
         return [] if source is None or source == OWN_REPLICA else [source]
 
     def is_store_rolled_back(self) -> bool:
-        own = self.replicas[OWN_REPLICA]
-        return own.is_complete(self.required_epoch) and is_rolled_back(own, self.replicas.values())
+        own, sequence = self.replicas[OWN_REPLICA], find_confirmed_sequence(self.replicas.values())
+        return own.is_complete(self.required_epoch) and is_rolled_back(own, sequence)
 
     def has_current_replica(self) -> bool:
         return any(map(self._is_current, self.replicas.values()))
@@ -140,8 +152,9 @@ class ReplicaSelection:
         for host, replica in replicas.items():
             names = map(self._describe_replica, (host, source))
             check_replacement(replica.history, replicas[source].history, *names)
+        sequence = find_confirmed_sequence(replicas.values())
         states = [
-            replace(item, is_suspect=True) if is_rolled_back(item, replicas.values()) else item
+            replace(item, is_suspect=True) if is_rolled_back(item, sequence) else item
             for item in replicas.values()
         ]
         has_quorum = not self.needs_quorum or has_read_quorum(states, self.required_epoch)

@@ -16,6 +16,9 @@ class Replicator(Protocol):
     def start_replication(self, writer: LogWriter) -> None:
         """Attach to `writer` and keep the mirrors up to date."""
 
+    def wait_for_redundancy(self) -> None:
+        """After the first commit, wait until the mirrors are a read quorum without the store."""
+
     def fetch_pieces(
         self, pieces: list[Piece], store_range: Callable[[FileRange], None]
     ) -> set[int]:

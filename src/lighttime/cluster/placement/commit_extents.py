@@ -10,7 +10,12 @@ from msgspec.structs import replace
 
 from lighttime.cluster.placement.layout import Layout
 from lighttime.store.identity import NO_EPOCH
-from lighttime.store.quorum import ReplicaState, has_read_quorum, is_rolled_back
+from lighttime.store.quorum import (
+    ReplicaState,
+    find_confirmed_sequence,
+    has_read_quorum,
+    is_rolled_back,
+)
 
 
 class CommitExtents(msgspec.Struct, frozen=True):
@@ -31,7 +36,7 @@ class CommitExtents(msgspec.Struct, frozen=True):
 def has_old_disk(own: CommitExtents, peers: Collection[CommitExtents]) -> bool:
     """One restored replica shows that all unverified ones of its host may be backups."""
     return own.has_suspects() or any(
-        is_rolled_back(replica, peer.replicas.get(node, []))
+        is_rolled_back(replica, find_confirmed_sequence(peer.replicas.get(node, [])))
         for node, replicas in own.replicas.items()
         for replica in replicas
         for peer in peers

@@ -112,7 +112,10 @@ class MirrorClient(SessionClient):
 
         first_sync = threading.Event()
         hosts = [member.host for member in self._members[1:]]
-        spares = [address for address in self._candidates if address.host not in hosts]
+        # Its mirrors come first. If it has only one, the next candidate is to become the second.
+        addresses = sorted(self._candidates, key=lambda address: address.host not in hosts)
+        link_count = len(self._initial_members) - 1
+        spares = addresses[link_count:]
         self._links = links = LinkSet(spares, self._replacement_timeout, self._report_status)
         writer.attach_mirrors(self._members, links.enqueue_frame, record_sync)
         context = LinkContext(
@@ -126,7 +129,11 @@ class MirrorClient(SessionClient):
             self._is_stopping,
         )
         self._report_status(MirrorStatus())
-        links.start_links(context, [self._addresses[h] for h in hosts], self._incomplete_pieces)
+        links.start_links(context, addresses[:link_count], hosts, self._incomplete_pieces)
+
+    def wait_for_redundancy(self) -> None:
+        assert self._links is not None
+        self._links.wait_for_members()
 
     def fetch_pieces(
         self, pieces: list[Piece], store_range: Callable[[FileRange], None]
@@ -183,7 +190,6 @@ class MirrorClient(SessionClient):
                 self._closing.wait(self._backoff.draw_delay())
 
     def _is_store_verified(self, state: RecoveryState) -> bool:
-        """Return whether the store is known to be intact, so that one mirror may be down."""
         selection, guard = state.selection, self._guard
         if guard is None:
             return False
@@ -191,7 +197,7 @@ class MirrorClient(SessionClient):
         selection.add_replica(
             OWN_REPLICA, replace(own, is_suspect=guard.inspect_history(own.history))
         )
-        return guard.read_version() is not None and selection.can_skip_mirrors()
+        return selection.can_skip_mirrors(guard.read_version() is not None)
 
     def _list_pending_hosts(self, state: RecoveryState) -> list[str]:
         return state.selection.list_pending_hosts(
@@ -208,8 +214,6 @@ class MirrorClient(SessionClient):
         """Fence the mirror on `host`, and copy it if that is all that is pending."""
         selection = state.selection
         progress.step_count = 0
-        own = selection.history
-        is_sole_mirror = own.get_mirrors() == [Member(host)]
         while True:
             reply = open_mirror(
                 connection,
@@ -218,7 +222,7 @@ class MirrorClient(SessionClient):
                 host=host,
                 term=state.term,
                 nonce=state.nonce,
-                synced_sequence=own.confirmed_sequence * is_sole_mirror,
+                confirmed_sequence=selection.history.confirmed_sequence,
             )
             if isinstance(reply, protocol.Opened):
                 break

@@ -149,14 +149,14 @@ class MirrorLink(SessionClient):
     def _open_mirror(self, connection: BlockingConnection) -> protocol.Opened:
         self._progress.step_count = 0
         history = self._replica.get_history()
-        is_sole_mirror = len(history.get_mirrors()) < 2
         opened = open_mirror(
             connection,
             self._context.claim,
             self._progress,
             host=self.address.host,
             sequence=history.sequence,
-            synced_sequence=max(self.synced_sequence, history.confirmed_sequence * is_sole_mirror),
+            confirmed_sequence=history.confirmed_sequence,
+            synced_sequence=self.synced_sequence,
             is_optional=self._context.has_substitute(self),
         )
         if isinstance(opened, protocol.TermRejected):

@@ -17,7 +17,7 @@ from lighttime.store.log_format import Frame, Piece
 CHECK_INTERVAL_SECONDS: Final = 0.25
 _STALL_CHECK_COUNT: Final = 4
 _DRAIN_TIMEOUT_SECONDS: Final = 2.0
-_DRAIN_POLL_SECONDS: Final = 0.002
+_POLL_SECONDS: Final = 0.005
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -25,6 +25,7 @@ _logger: Final = logging.getLogger(__name__)
 @dataclass(eq=False)
 class _Watch:
     link: MirrorLink
+    is_member: bool = False  # the log names it, so a read quorum without the store needs it
     step_count: int = 0  # at the last check
     awaited_sequence: int = 0  # the store's last frame when the mirror was last seen to keep up
     lag_count: int = 0  # checks since then
@@ -32,7 +33,10 @@ class _Watch:
 
 
 class LinkSet:
-    """A mirror that has not advanced for `replacement_timeout` seconds yields to a spare."""
+    """Of two mirrors, one ceases to be a member if it is slow to sync its first frame, or has not
+    advanced for `replacement_timeout` seconds. It then yields to a spare in the latter case. A
+    mirror becomes a member once it has a copy and advances.
+    """
 
     def __init__(
         self,
@@ -50,15 +54,34 @@ class LinkSet:
         self._thread: threading.Thread | None = None
 
     def start_links(
-        self, context: LinkContext, addresses: Sequence[MirrorAddress], pieces: set[Piece]
+        self,
+        context: LinkContext,
+        addresses: Sequence[MirrorAddress],
+        member_hosts: list[str],
+        incomplete_pieces: set[Piece],
     ) -> None:
         self._context = context
-        self._watches = [_Watch(MirrorLink(address, context, pieces)) for address in addresses]
+        self._watches = [
+            _Watch(MirrorLink(address, context, incomplete_pieces), address.host in member_hosts)
+            for address in addresses
+        ]
         for watch in self._watches:
             watch.link.start_thread()
         if len(addresses) > 1:
+            context.writer.permit_mirror_changes()
             self._thread = threading.Thread(target=self._watch_links, daemon=True)
             self._thread.start()
+
+    def wait_for_members(self) -> None:
+        """Wait until each mirror that the log names has synced all frames."""
+        writer = self._context.writer
+        while True:
+            writer.raise_failure()
+            history = writer.replica.get_history()
+            sequences = {w.link.address.host: w.link.synced_sequence for w in self._watches}
+            if all(sequences.get(host, 0) >= history.sequence for host, _ in history.get_mirrors()):
+                return
+            time.sleep(_POLL_SECONDS)
 
     def enqueue_frame(self, frame: Frame) -> None:
         for watch in self._watches:
@@ -75,15 +98,16 @@ class LinkSet:
     def update_status(self) -> None:
         with self._status_lock:
             watches = self._watches
+            members = [watch for watch in watches if watch.is_member]
             full_disk = ""
             if any(map(self._can_commit, watches)):
                 lags = {watch.link.address.host: _describe_lag(watch) for watch in watches}
                 status = MirrorStatus(lags={host: lag for host, lag in lags.items() if lag})
             else:
-                links = [watch.link for watch in watches]
+                links = [watch.link for watch in members]
                 full_disk = max((link.full_disk for link in links), default="")
                 error = "; ".join(link.error for link in links if link.error)
-                is_stalled = all(watch.stall_count >= _STALL_CHECK_COUNT for watch in watches)
+                is_stalled = all(watch.stall_count >= _STALL_CHECK_COUNT for watch in members)
                 hosts = [link.address.host for link in links if error or is_stalled]
                 status = MirrorStatus(error, hosts)
             self._context.writer.full_mirror_disk = full_disk
@@ -99,7 +123,7 @@ class LinkSet:
             watch.link.synced_sequence < sequence and not watch.link.last_error
             for watch in self._watches
         ):
-            time.sleep(_DRAIN_POLL_SECONDS)
+            time.sleep(_POLL_SECONDS)
         self._closing.set()
         if self._thread is not None:
             self._thread.join()
@@ -112,7 +136,7 @@ class LinkSet:
     def _can_commit(self, watch: _Watch) -> bool:
         link = watch.link
         is_healthy = link.is_streaming and not link.full_disk
-        is_counted = self._context.writer.is_counted(link.address.host)
+        is_counted = watch.is_member and self._context.writer.is_counted(link.address.host)
         return is_healthy and is_counted and watch.stall_count < _STALL_CHECK_COUNT
 
     def _watch_links(self) -> None:
@@ -120,7 +144,9 @@ class LinkSet:
             while not self._closing.wait(CHECK_INTERVAL_SECONDS):
                 for watch in self._watches:
                     self._check_progress(watch)
-                self._replace_stalled_link()
+                for watch in self._watches:
+                    if self.has_substitute(watch.link):
+                        self._update_membership(watch)
                 self.update_status()
         except Exception as error:
             self._context.writer.report_failure(error)
@@ -134,25 +160,32 @@ class LinkSet:
         watch.lag_count = 0 if keeps_up else watch.lag_count + 1
         watch.awaited_sequence = self._context.writer.replica.version.sequence
 
-    def _replace_stalled_link(self) -> None:
-        watch = max(self._watches, key=lambda item: item.stall_count)
-        writer, old = self._context.writer, watch.link
-        is_due = watch.stall_count * CHECK_INTERVAL_SECONDS >= self._replacement_timeout
-        # The previous replacement must be durable, or two of them could bypass the retained mirror.
-        is_settled = all(writer.is_counted(item.link.address.host) for item in self._watches)
-        if is_due and self._spares and is_settled and self.has_substitute(old):
-            link = MirrorLink(self._spares.popleft(), self._context, ())
-            self._spares.append(old.address)
-            _logger.warning(
-                "node %d moves its mirror from host %s to host %s: %s",
-                *(self._context.claim.node, old.address.host, link.address.host),
-                _describe_lag(watch),
-            )
-            with writer.replica_lock:
-                self._watches = [_Watch(link) if item is watch else item for item in self._watches]
-            writer.replace_mirror(old.address.host, link.address.host)
-            link.start_thread()
-            old.close()
+    def _update_membership(self, watch: _Watch) -> None:
+        """The other mirror can commit."""
+        link = watch.link
+        is_lost = watch.stall_count * CHECK_INTERVAL_SECONDS >= self._replacement_timeout
+        is_member = link.is_streaming and link.synced_sequence > 0 and not watch.stall_count
+        if watch.is_member:
+            is_late = not link.synced_sequence and watch.lag_count >= _STALL_CHECK_COUNT
+            is_member = not (is_lost or is_late)
+        if is_member != watch.is_member:
+            watch.is_member = is_member
+            hosts = [item.link.address.host for item in self._watches if item.is_member]
+            self._context.writer.change_mirrors(hosts)
+        if is_lost and self._spares:
+            self._replace_link(watch)
+
+    def _replace_link(self, watch: _Watch) -> None:
+        old, new = watch.link, MirrorLink(self._spares.popleft(), self._context, ())
+        self._spares.append(old.address)
+        _logger.warning(
+            "node %d moves a mirror from host %s to host %s: %s",
+            *(self._context.claim.node, old.address.host, new.address.host, _describe_lag(watch)),
+        )
+        with self._context.writer.replica_lock:  # no frame is being queued
+            self._watches = [_Watch(new) if item is watch else item for item in self._watches]
+        new.start_thread()
+        old.close()
 
 
 def _describe_lag(watch: _Watch) -> str:

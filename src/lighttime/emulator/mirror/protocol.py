@@ -33,6 +33,7 @@ class Open(_Message):
     term: Offset
     nonce: Offset
     sequence: Offset = 0  # of the store's last frame
+    confirmed_sequence: Offset = 0  # of the store
     synced_sequence: Offset = 0  # the node knows that this mirror has synced that frame
     is_optional: bool = False  # another mirror can commit, so this one fails if its disk is full
 

@@ -37,7 +37,7 @@ from lighttime.store.identity import (
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame
 from lighttime.store.pieces import REMOVED
-from lighttime.store.quorum import ReplicaState
+from lighttime.store.quorum import ReplicaState, is_rolled_back
 from lighttime.store.replica import (
     VERIFY_INTERVAL_SECONDS,
     Replica,
@@ -293,8 +293,8 @@ class _Session:
         if term is not None:
             send_message(self._connection, protocol.TermRejected(term))
             return False
-        is_suspect = self._inspect_history(history, request)
-        state = ReplicaState(history, self._identity.epoch, self._identity.host, False, is_suspect)
+        state = ReplicaState(history, self._identity.epoch, self._identity.host)
+        state = msgspec.structs.replace(state, is_suspect=self._inspect_state(state, request))
         self._owner = _OWNER.pack(_OWNER_MAGIC, *claim, secrets.randbits(64))
         file_io.write_range(self._owner_fd, 0, self._owner)
         file_io.sync_file(self._owner_fd)
@@ -310,11 +310,15 @@ class _Session:
         send_message(self._connection, protocol.Opened(state, damaged_pieces))
         return True
 
-    def _inspect_history(self, history: History, request: protocol.Open) -> bool:
+    def _inspect_state(self, state: ReplicaState, request: protocol.Open) -> bool:
         """Return whether the mirror may be a backup. It is none once it has the store's frames."""
         if self._guard is None:
             return False
-        if history.get_epoch() == request.epoch and history.sequence < request.synced_sequence:
+        history = state.history
+        is_behind = history.sequence < request.synced_sequence or is_rolled_back(
+            state, request.confirmed_sequence
+        )
+        if is_behind and history.get_epoch() == request.epoch:
             self._guard.mark_disk()
         is_suspect = self._guard.inspect_history(history)
         self._min_version = self._guard.read_version() or (request.term, request.sequence)
