@@ -1,6 +1,7 @@
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -48,5 +49,6 @@ def test_run_thread_ends_quietly_when_the_daemon_exits(tmp_path, monkeypatch):
         raise RuntimeError("cannot schedule new futures after interpreter shutdown")
 
     monkeypatch.setattr(registry, "_confirm_assignment", fail_at_exit)
+    monkeypatch.setitem(registry._failovers, state.run_id, Mock())
     registry._maintain_run(state.run_id)
     assert len(calls) == 1

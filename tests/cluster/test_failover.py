@@ -105,7 +105,7 @@ def test_a_paused_host_is_fenced_and_gets_its_nodes_back(cluster, monkeypatch):
 def test_a_minority_stops_serving_and_a_stop_reports_what_is_unknown(cluster):
     cluster.start_run("abc")
     for name in "bc":
-        cluster.daemons[name].command.process.send_signal(signal.SIGSTOP)
+        cluster.daemons[name].cut_power()
     (host,) = find_local_hosts(cluster.daemons["a"].directory)
     wait_until(lambda: not host.get_status().has_supervisor, "host a has no lease")
     with pytest.raises(OSError):
@@ -115,10 +115,11 @@ def test_a_minority_stops_serving_and_a_stop_reports_what_is_unknown(cluster):
     cluster.launcher.kill()
     output = cluster.testbed.run_command("stop", "run", expected_status=1)
     assert "The summary and the report are partial" in output
-    assert not read_summary(cluster.run_directory)["has_passed"]
+    summary = read_summary(cluster.run_directory)
+    assert summary["bundles"]["accepted"] == 1
+    assert "evidence.no_end" in [violation["check"] for violation in summary["violations"]]
     cluster.testbed.run_command("report", "run", "--budget", 0)
-    for name in "bc":
-        cluster.daemons[name].command.process.send_signal(signal.SIGCONT)
+    cluster.start_daemons("b", "c")
     assert "Audit passed" in cluster.testbed.run_command("resume", "run")
     cluster.check_bundles()
 

@@ -63,7 +63,7 @@ def test_relocated_nodes_reach_the_end_of_the_plan(testbed, scenario_directory, 
     assert {node.host for node in wait_for_status(run_directory, "finished").nodes} == {"a"}
 
 
-def test_unused_host_joins_a_run_only_when_the_used_one_is_lost(
+def test_unused_host_gets_nodes_only_when_the_used_one_is_lost(
     testbed, scenario_directory, expected_digest, capsys
 ):
     used, unused = (testbed.start_daemon(name) for name in "ab")
@@ -74,10 +74,26 @@ def test_unused_host_joins_a_run_only_when_the_used_one_is_lost(
         with patch.object(Monitor, "watch_run", side_effect=SystemExit):
             capture_command(capsys, *arguments, run_directory, "--hosts", hosts_path)
         layout = read_manifest(run_directory).layout
-        assert ([host.name for host in layout.hosts], layout.epoch) == (["a"], 0)
+        assert (set(map(layout.get_host_name, layout.node_hosts)), layout.epoch) == ({"a"}, 0)
     used.cut_power()
     hosts_path = testbed.write_hosts_file([unused])
     assert capture_command(capsys, "resume", run_directory, "--hosts", hosts_path)[0] == 0
+    assert read_summary(run_directory)["digest"] == expected_digest
+
+
+def test_unpaced_run_resumes_without_a_lost_host_that_has_no_nodes(
+    testbed, scenario_directory, expected_digest, capsys
+):
+    used, unused = (testbed.start_daemon(name) for name in "ab")
+    hosts_path = testbed.write_hosts_file([used, unused])
+    hosts_path.write_text(hosts_path.read_text().replace("weight = 1", ""))
+    run_directory = testbed.directory / "run"
+    with patch.object(Monitor, "watch_run", side_effect=SystemExit):
+        capture_command(
+            capsys, "run", scenario_directory, "--out", run_directory, "--hosts", hosts_path
+        )
+    unused.cut_power()
+    assert capture_command(capsys, "resume", run_directory)[0] == 0
     assert read_summary(run_directory)["digest"] == expected_digest
 
 

@@ -45,10 +45,10 @@ def make_machine(core_speed=1.0, memory_bytes=UNLIMITED, disk_bytes=UNLIMITED):
     return Machine(4, UNLIMITED, UNLIMITED, memory_bytes, disk_bytes, core_speed)
 
 
-def test_run_takes_only_the_first_host_that_it_fits():
+def test_nodes_take_only_the_first_host_that_they_fit():
     small_machines = [make_machine(disk_bytes=1), make_machine(memory_bytes=1)]
     layout = create_ring_layout([*small_machines, make_machine(), make_machine(core_speed=2)])
-    assert ([host.port for host in layout.hosts], set(layout.node_hosts)) == ([3], {0})
+    assert ([host.port for host in layout.hosts], set(layout.node_hosts)) == ([1, 2, 3, 4], {2})
 
 
 @pytest.mark.parametrize(("memory_bytes", "weight"), [(3_000_000_000, None), (UNLIMITED, 1)])

@@ -47,6 +47,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     add_option("--no-mirror", action="store_true", help="stores have witnesses, and no mirrors")
     add_option("--damage", action="store_true", help="damage payloads instead of replacing disks")
     add_option("--duration", type=float, default=300, help="wall seconds of load with --hosts")
+    add_option("--detach", action="store_true", help="with --hosts, kill the launcher at the start")
     add_option("--no-drain", action="store_true", help="stop under load, and extract the rest")
     scenarios = parser.add_mutually_exclusive_group()
     scenarios.add_argument("--scenario", type=parse_path, help="instead of the built-in one")
@@ -67,6 +68,8 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
 
 def _apply_load(system: System, injector: FaultInjector, options: argparse.Namespace) -> None:
     if options.hosts:
+        if options.detach:
+            system.launcher.kill_process()
         deadline = time.monotonic() + options.duration
         while time.monotonic() < deadline and not system.stop_path.exists():
             system.supervise_processes()

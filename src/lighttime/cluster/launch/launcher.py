@@ -200,13 +200,14 @@ class Launcher:
         with contextlib.ExitStack() as resources:
 
             def renew_manifest(directory: Path, manifest: Manifest) -> Manifest:
-                if not hosts_file:  # `renew_epoch` follows failovers too, but needs their hosts
+                next_hosts = hosts_file
+                if hosts_file:
+                    key = read_key(hosts_file.key_file)
+                    provisioning.hold_daemons(resources, hosts_file.hosts, key)
+                elif manifest.layout.hosts:
                     manifest = record_failover(directory, manifest, read_latest_manifest(manifest))
-                if manifest.layout.hosts:
-                    hosts = hosts_file.hosts if hosts_file else manifest.layout.hosts
-                    key = read_key(hosts_file.key_file if hosts_file else Path(manifest.key_file))
-                    provisioning.hold_daemons(resources, hosts, key)
-                manifest = renew_epoch(directory, manifest, hosts_file, force=force)
+                    next_hosts = provisioning.hold_recorded_daemons(resources, manifest)
+                manifest = renew_epoch(directory, manifest, next_hosts, force=force)
                 if manifest.layout.is_forced:
                     self.on_warning(
                         f"{self.run_directory}: `resume --force` has continued the run, so bundles "

@@ -123,7 +123,7 @@ class Monitor:
     def _run_failover(self) -> Iterator[None]:
         """Only a launcher can cast the run directory's vote."""
         with open_run(self._run_directory, self._run_id) as (directory, manifest):
-            if manifest.layout.hosts and not manifest.closed_nodes:
+            if manifest.key_file and not manifest.closed_nodes:
                 key = read_key(Path(manifest.key_file))
                 self._failover = Failover(DirectorySite(directory), key)
             try:

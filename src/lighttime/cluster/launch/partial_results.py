@@ -3,6 +3,7 @@
 import shutil
 import tempfile
 from pathlib import Path
+from typing import Final
 
 from lighttime.analysis.audit.run_directory import audit_run
 from lighttime.cluster.host import Host
@@ -10,10 +11,11 @@ from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.manifest import get_lock_path, read_manifest
+from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.ledger.export import get_ledger_path
 from lighttime.plan.units import format_count
 
-_MAX_NAMED_NODE_COUNT = 10
+_MAX_NAMED_NODE_COUNT: Final = 10
 
 
 def audit_partial_results(directory: Path, deployment: Deployment, start_time: float) -> str:
@@ -31,11 +33,11 @@ def audit_partial_results(directory: Path, deployment: Deployment, start_time: f
         if read_manifest(directory).closed_nodes:
             return "Another launcher has collected the results"
 
-        def collect_results(index: int, host: Host) -> None:
-            if statuses[index].epoch == layout.epoch and layout.get_nodes(index):
-                host.collect_results(Path(name))
+        def collect_ledgers(index: int, host: Host) -> None:
+            if statuses[index].epoch == layout.epoch and isinstance(host, RemoteHost):
+                host.collect_open_ledgers(Path(name))
 
-        deployment.notify_hosts(collect_results)
+        deployment.notify_hosts(collect_ledgers)
         (Path(name) / "ledger").mkdir(exist_ok=True)
         shutil.rmtree(directory / "ledger", ignore_errors=True)
         (Path(name) / "ledger").rename(directory / "ledger")

@@ -38,11 +38,12 @@ from lighttime.cluster.placement.layout import (
 from lighttime.cluster.placement.mirrors import place_mirrored_nodes
 from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
-from lighttime.cluster.remote.bootstrap import reach_daemons
+from lighttime.cluster.remote.bootstrap import DaemonProblem, connect_daemons, reach_daemons
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
 from lighttime.emulator.load_forecast import LoadForecast
 from lighttime.plan.directory_pin import pin_directory
+from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config import RunConfig
@@ -57,6 +58,28 @@ def hold_daemons(
     """Reach or start the daemons of `hosts`, and keep them from exiting until `resources` close."""
     clients = [resources.enter_context(contextlib.closing(DaemonClient(h, key))) for h in hosts]
     return reach_daemons(clients, key)
+
+
+def hold_recorded_daemons(resources: contextlib.ExitStack, manifest: Manifest) -> HostsFile | None:
+    """Hold the daemons of the manifest's epoch, and return None if the epoch can keep them.
+
+    An unpaced run that was not stopped omits those without nodes that do not answer.
+    """
+    layout, key = manifest.layout, read_key(Path(manifest.key_file))
+    clients = [
+        resources.enter_context(contextlib.closing(DaemonClient(h, key))) for h in layout.hosts
+    ]
+    results = enumerate(connect_daemons(clients, key))
+    problems = {index: item.message for index, item in results if isinstance(item, DaemonProblem)}
+    is_stopped = manifest.is_stopping and not manifest.has_finished
+    if layout.speed is not None or is_stopped or problems.keys() & layout.node_hosts:
+        raise_problems(list(problems.values()))
+    hosts = [host for index, host in enumerate(layout.hosts) if index not in problems]
+    return (
+        HostsFile(hosts, Path(manifest.key_file), True, layout.failover_timeout)
+        if problems
+        else None
+    )
 
 
 def create_layout(

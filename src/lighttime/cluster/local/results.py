@@ -1,5 +1,7 @@
 """Exports the ledgers of one host's closed stores, and a remote host's client bundles."""
 
+import contextlib
+import shutil
 from functools import partial
 from pathlib import Path
 
@@ -8,7 +10,10 @@ from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.errors import RunError, retry_on_full_disk
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.placement.layout import Assignment, Layout
+from lighttime.ledger.export import get_ledger_path, write_batches
+from lighttime.plan.file_system import replace_file
 from lighttime.store.errors import CorruptStoreError, StoreError
+from lighttime.store.ledger_archive import read_ledger_chunks
 
 
 def _require_assignment(state: HostState) -> Assignment:
@@ -68,6 +73,20 @@ def export_readable_bundles(
                 export_held_bundles(directory, state.directory, node, has_ended=has_ended)
         except StoreError:
             get_index_path(state.directory, node).unlink(missing_ok=True)
+
+
+def export_open_ledgers(state: HostState) -> None:
+    """Replace all ledger files with those of the readable stores, which may lack END."""
+    assignment = _require_assignment(state)
+    layout = assignment.layout
+    shutil.rmtree(state.ledger_directory, ignore_errors=True)
+    state.ledger_directory.mkdir()
+    for node in assignment.get_nodes():
+        chunks = read_ledger_chunks(state.get_store_directory(layout.node_names[node]))
+        path = get_ledger_path(state.ledger_directory, node)
+        with contextlib.suppress(StoreError), replace_file(path) as temporary_path:
+            for _ in write_batches(chunks, temporary_path, is_forced=layout.is_forced):
+                pass
 
 
 def describe_result_damage(run_directory: Path, layout: Layout) -> str:

@@ -132,7 +132,11 @@ class RequestServer:
                 if session.send_result(lambda: self._get_run(run_id).state.run_id):
                     directory = self._get_run(run_id).state.input_directory
                     messages.send_files(session.connection, directory, directory.iterdir())
-            case messages.CollectResults(run_id) | messages.CollectHeldBundles(run_id):
+            case (
+                messages.CollectResults(run_id)
+                | messages.CollectOpenLedgers(run_id)
+                | messages.CollectHeldBundles(run_id)
+            ):
                 paths: list[Path] = []
                 if session.send_result(lambda: paths.extend(self._export_files(session, request))):
                     directory = self._get_run(run_id).state.directory
@@ -215,6 +219,8 @@ class RequestServer:
             check_stores_exist(state)
             if isinstance(request, messages.CollectHeldBundles):
                 return list_held_files(state, request.nodes)
+            if isinstance(request, messages.CollectOpenLedgers):
+                return list(state.ledger_directory.glob("*.parquet"))
             return retry_on_full_disk(state.directory, partial(list_result_files, state))
 
     def _claim_mailboxes(self, host: LocalHost, collector_id: str) -> bool:

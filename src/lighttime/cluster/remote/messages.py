@@ -169,6 +169,10 @@ class CollectResults(RunRequest, frozen=True):
     """Ledger, log and capture files follow the reply."""
 
 
+class CollectOpenLedgers(RunRequest, frozen=True):
+    """The ledger files of the readable stores follow the reply. The nodes need not have closed."""
+
+
 class CollectHeldBundles(RunRequest, frozen=True):
     """The files in RUN/held follow the reply, for those of `nodes` whose stores are readable."""
 
@@ -187,7 +191,7 @@ class RemoveRun(RunRequest, frozen=True):
     """Delete the files of a run whose results have been collected."""
 
 
-ExportRequest = CollectResults | CollectHeldBundles
+ExportRequest = CollectResults | CollectOpenLedgers | CollectHeldBundles
 AnyRequest = (
     DescribeMachine
     | RunTrial
@@ -211,6 +215,7 @@ AnyRequest = (
     | KillNodes
     | SuspendNodes
     | CollectResults
+    | CollectOpenLedgers
     | CollectHeldBundles
     | ClaimMailboxes
     | RemoveRun

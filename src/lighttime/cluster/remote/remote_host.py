@@ -211,6 +211,10 @@ class RemoteHost(DaemonClient):
         self.send_request(messages.CollectResults(self._run_id))
         self.download_files(run_directory, RESULT_DIRECTORY_NAMES)
 
+    def collect_open_ledgers(self, directory: Path) -> None:
+        self.send_request(messages.CollectOpenLedgers(self._run_id))
+        self.download_files(directory, ("ledger",))
+
     def collect_held_bundles(
         self, directory: Path, nodes: list[int], *, has_ended: bool, reads_mirrors: bool
     ) -> None:

@@ -14,7 +14,7 @@ import msgspec
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.remote.messages import CollectHeldBundles, ExportRequest
+from lighttime.cluster.remote.messages import CollectHeldBundles, CollectOpenLedgers, ExportRequest
 from lighttime.plan.errors import InputError
 from lighttime.plan.garbage_collection import reduce_garbage_collection
 
@@ -29,7 +29,7 @@ def check_stores_exist(state: HostState) -> None:
 
 def export_run(directory: Path, request: ExportRequest) -> None:
     from lighttime.cluster.local.local_host import LocalHost
-    from lighttime.cluster.local.results import export_readable_bundles
+    from lighttime.cluster.local.results import export_open_ledgers, export_readable_bundles
 
     host = LocalHost(directory, directory.name)
     # Launchers of several run directories may ask at the same time.
@@ -42,6 +42,8 @@ def export_run(directory: Path, request: ExportRequest) -> None:
                 has_ended=request.has_ended,
                 reads_mirrors=request.reads_mirrors,
             )
+        elif isinstance(request, CollectOpenLedgers):
+            export_open_ledgers(host.state)
         else:
             host.collect_results(directory)
 
