@@ -56,6 +56,17 @@ def test_the_connected_hosts_are_selected(node_hosts, silent_names, expected_nam
     assert (join_names(hosts), needs_other_hosts(layout, hosts)) == (expected_names, is_needed)
 
 
+@pytest.mark.parametrize(
+    ("names", "awaited_names", "expected"),
+    [("abcd", "", False), ("abcd", "e", True), ("abcde", "e", False), ("abc", "", True)],
+)
+def test_a_silent_mirror_host_stays_unless_a_node_or_the_majority_needs_it(
+    names, awaited_names, expected
+):
+    layout = make_layout("abcde", [0], speed=1.0, mirror_hosts=[3], second_mirror_hosts=[4])
+    assert needs_other_hosts(layout, list_hosts(names), set(awaited_names)) == expected
+
+
 def test_a_host_returns_once_all_hosts_have_heard_it_for_the_timeout():
     layout = make_layout("ab", [0, 1], lost_hosts=list_hosts("c"))
     steady = Heartbeat(steady_names=frozenset("c"))

@@ -44,6 +44,7 @@ class SiteState(NamedTuple):
     origin: Origin
     active_epoch_id: str = ""
     is_standby: bool = False
+    awaited_names: frozenset[str] = frozenset()
 
 
 class FailoverSite(Protocol):
@@ -72,12 +73,14 @@ class _Proposal(EpochProposal):
 
 
 class _Attempt:
-    """One reading of the `answering` hosts, and at most one proposal and deployment."""
+    """One reading of the hosts that have `heartbeats`, and at most one proposal and deployment."""
 
     def __init__(
-        self, site: FailoverSite, state: SiteState, answering: list[HostEntry], key: bytes
+        self, site: FailoverSite, state: SiteState, heartbeats: dict[str, Heartbeat], key: bytes
     ) -> None:
         self._site, self._origin, self._layout = site, state.origin, state.layout
+        self._awaited_names = rules.list_awaited_hosts(heartbeats)
+        answering = [host for host in state.layout.list_members() if host.name in heartbeats]
         known = EpochRecord(state.layout)
         self._voters = Voters.open_for_failover(known, answering, key, site.run_directory)
         self._daemons = {h.name: RemoteHost(h, key, state.layout.run_id) for h in answering}
@@ -115,7 +118,7 @@ class _Attempt:
         usable_hosts = list(kept_hosts)
         if hosts != kept_hosts and not self._daemons[hosts[0].name].get_status().is_stopping:
             for host in hosts[len(kept_hosts) :]:
-                if not self._daemons[host.name].probe_hosts(usable_hosts):
+                if self._daemons[host.name].can_rejoin(usable_hosts):
                     usable_hosts.append(host)
         voter_names = {vote.name for vote in survey.votes.values()} - lost_names
         return rules.limit_added_hosts(layout, usable_hosts, voter_names)
@@ -123,9 +126,8 @@ class _Attempt:
     def _begin_epoch(self, survey: Survey, deployment: Deployment) -> None:
         layout, hosts = self._layout, deployment.layout.hosts
         statuses = deployment.map_hosts(lambda _, host: host.get_status())
-        if describe_takeover(layout, statuses) or not rules.is_failover_due(
-            layout, hosts, statuses
-        ):
+        is_due = rules.is_failover_due(layout, hosts, statuses, self._awaited_names)
+        if not is_due or describe_takeover(layout, statuses):
             return
         if all(host.voter_only for host in hosts):
             raise InputError("all connected hosts have `voter_only`")
@@ -192,6 +194,7 @@ class Failover:
             known_epoch=state.layout.epoch,
             active_epoch_id=state.active_epoch_id,
             is_proposing=self._attempt is not None,
+            awaited_names=state.awaited_names,
             silent_names=detector.list_silent_hosts(),
             steady_names=detector.list_steady_hosts(),
         )
@@ -266,7 +269,8 @@ class Failover:
         )
         self._inactive_time = math.inf if is_active else min(now, self._inactive_time)
         is_interrupted = state.is_standby or now > self._inactive_time + detector.timeout_s
-        if not (is_interrupted or rules.needs_other_hosts(layout, hosts)):
+        awaited_names = rules.list_awaited_hosts(heartbeats)
+        if not (is_interrupted or rules.needs_other_hosts(layout, hosts, awaited_names)):
             self._due_time, self.problem = math.inf, ""
             return []
         self._due_time = min(now, self._due_time)
@@ -286,8 +290,7 @@ class Failover:
     ) -> None:
         if time.monotonic() < self._retry_time:
             return
-        answering = [host for host in state.layout.list_members() if host.name in heartbeats]
-        attempt = self._attempt = _Attempt(self._site, state, answering, self._key)
+        attempt = self._attempt = _Attempt(self._site, state, heartbeats, self._key)
 
         def run_attempt() -> None:
             problem = ""

@@ -1,7 +1,7 @@
 """Decides from the hosts' heartbeats whether a run needs another epoch, without I/O."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -18,20 +18,25 @@ class Heartbeat(msgspec.Struct, frozen=True):
     known_epoch: int = -1  # the latest that it knows to be chosen
     active_epoch_id: str = ""  # of the epoch whose nodes it runs
     is_proposing: bool = False
+    awaited_names: frozenset[str] = frozenset()  # the clock, a commit or a recovery waits for them
     silent_names: frozenset[str] = frozenset()  # no answer for `failover_timeout`
     steady_names: frozenset[str] = frozenset()  # every answer for `failover_timeout`
 
 
-def list_needed_hosts(layout: Layout) -> set[str]:
+def list_awaited_hosts(heartbeats: Mapping[str, Heartbeat]) -> set[str]:
+    return {name for heartbeat in heartbeats.values() for name in heartbeat.awaited_names}
+
+
+def _list_needed_hosts(layout: Layout, awaited_names: Collection[str]) -> set[str]:
     """Return the names of the hosts without which some node cannot advance."""
-    indexes = {*layout.list_replica_hosts(), *list_recording_witnesses(layout)}
-    return set(map(layout.get_host_name, indexes))
+    indexes = {*layout.list_essential_hosts(), *list_recording_witnesses(layout)}
+    return {h.name for i, h in enumerate(layout.hosts) if i in indexes or h.name in awaited_names}
 
 
 def _find_disconnected_hosts(layout: Layout, heartbeats: Mapping[str, Heartbeat]) -> set[str]:
     """Return few hosts without which all others reach each other, in both directions."""
     names = [host.name for host in layout.hosts]
-    needed_names = list_needed_hosts(layout)
+    needed_names = _list_needed_hosts(layout, ())
     node_counts = Counter(map(layout.get_host_name, layout.node_hosts))
     links = {
         frozenset((name, other))
@@ -85,10 +90,18 @@ def describe_minority(layout: Layout, voter_names: set[str]) -> str:
     )
 
 
-def needs_other_hosts(layout: Layout, hosts: list[HostEntry]) -> bool:
-    """A silent host that no node needs stays a voter, because a new epoch restarts all nodes."""
-    names = {host.name for host in hosts}
-    return not list_needed_hosts(layout) <= names <= {host.name for host in layout.hosts}
+def needs_other_hosts(
+    layout: Layout, hosts: list[HostEntry], awaited_names: Collection[str] = ()
+) -> bool:
+    """A new epoch restarts all nodes, so a silent host that no node needs stays a voter.
+
+    It does not if one more loss would end the majority, which a new epoch of `hosts` would survive.
+    """
+    names, record = {host.name for host in hosts}, EpochRecord(layout)
+    voter_names = {*names, layout.directory.get_voter_name()}
+    is_fragile = len(hosts) > 2 and not record.has_majority(voter_names - {hosts[0].name})
+    needed_names = _list_needed_hosts(layout, awaited_names)
+    return is_fragile or not needed_names <= names <= {host.name for host in layout.hosts}
 
 
 def limit_added_hosts(
@@ -107,7 +120,12 @@ def limit_added_hosts(
     return sorted(hosts, key=lambda host: host.voter_only)
 
 
-def is_failover_due(layout: Layout, hosts: list[HostEntry], statuses: list[HostStatus]) -> bool:
+def is_failover_due(
+    layout: Layout,
+    hosts: list[HostEntry],
+    statuses: list[HostStatus],
+    awaited_names: Collection[str] = (),
+) -> bool:
     """Return whether `hosts`, which have `statuses`, may and must begin a new epoch.
 
     They may not if the run has failed, or a launcher has ended its processes.
@@ -116,7 +134,7 @@ def is_failover_due(layout: Layout, hosts: list[HostEntry], statuses: list[HostS
     if any(status.failure or not (status.is_active or status.is_standby) for status in current):
         return False
     active_count = sum(status.is_active for status in current)
-    return needs_other_hosts(layout, hosts) or active_count < len(hosts)
+    return needs_other_hosts(layout, hosts, awaited_names) or active_count < len(hosts)
 
 
 def identify_failover(layout: Layout, next_layout: Layout, epoch_id: str) -> Layout:

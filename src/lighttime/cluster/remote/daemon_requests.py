@@ -35,6 +35,7 @@ from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
 _REQUEST_DECODER: Final = msgspec.msgpack.Decoder(messages.AnyRequest)
+_MIN_REJOIN_FREE_SIZE: Final = 128 << 20  # twice that below which a node refuses submissions
 
 
 def _refuse_release(release: str) -> None:
@@ -156,8 +157,10 @@ class RequestServer:
             case messages.AskVoter(run_id, voter_request):
                 host = self._registry.find_run(run_id)
                 return None if host is None else host.ask_voter(voter_request)
-            case messages.ProbeHosts(_, hosts):
-                return probe_daemons(hosts, self._registry.key) if hosts else {}
+            case messages.CheckRejoin(_, hosts):
+                free_size = shutil.disk_usage(self._registry.directory).free
+                is_connected = not (hosts and probe_daemons(hosts, self._registry.key))
+                return is_connected and free_size >= _MIN_REJOIN_FREE_SIZE
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()

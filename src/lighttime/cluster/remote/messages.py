@@ -97,8 +97,8 @@ class ExchangeHeartbeat(RunRequest, frozen=True):
     heartbeat: Heartbeat
 
 
-class ProbeHosts(RunRequest, frozen=True):
-    """The reply is the result of `remote_host.probe_daemons`."""
+class CheckRejoin(RunRequest, frozen=True):
+    """The reply is whether the daemon can connect to all `hosts`, and its disk has space."""
 
     hosts: list[HostEntry]
 
@@ -199,7 +199,7 @@ AnyRequest = (
     | GetStatus
     | AskVoter
     | ExchangeHeartbeat
-    | ProbeHosts
+    | CheckRejoin
     | GetCommitExtents
     | GetInventory
     | ListReplicas

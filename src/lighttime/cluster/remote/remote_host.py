@@ -156,9 +156,9 @@ class RemoteHost(DaemonClient):
         request = messages.ExchangeHeartbeat(self._run_id, name, heartbeat)
         return msgspec.msgpack.decode(self.send_request(request, timeout=timeout), type=Heartbeat)
 
-    def probe_hosts(self, entries: list[HostEntry]) -> dict[int, str]:
-        reply = self.send_request(messages.ProbeHosts(self._run_id, entries))
-        return msgspec.msgpack.decode(reply, type=dict[int, str])
+    def can_rejoin(self, entries: list[HostEntry]) -> bool:
+        reply = self.send_request(messages.CheckRejoin(self._run_id, entries))
+        return msgspec.msgpack.decode(reply, type=bool)
 
     def get_inventory(self) -> HostInventory:
         reply = self.send_request(messages.GetInventory(self._run_id))

@@ -22,6 +22,7 @@ from lighttime.cluster.launch.deployment import (
 from lighttime.cluster.launch.failover import Failover, SiteState
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.mirroring import list_awaited_hosts
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
@@ -57,10 +58,13 @@ class _DaemonSite:
         is_current = known.epoch_id == layout.epoch_id or known.is_failover_of(layout)
         if is_unagreed(layout) or not (layout.epoch_id and is_current):
             return None
-        is_active = host.state.active_path.exists()
-        name = layout.get_host_name(assignment.host)
-        epoch_id = layout.epoch_id if is_active else ""
-        return SiteState(known, name, assignment.origin, epoch_id, is_standby=not is_active)
+        state = SiteState(known, layout.get_host_name(assignment.host), assignment.origin)
+        if not host.state.active_path.exists():
+            return state._replace(is_standby=True)
+        awaited_names = list_awaited_hosts(host.state)
+        if layout.has_voters() and not host.has_started_clock():
+            awaited_names |= set(map(layout.get_host_name, layout.list_replica_hosts()))
+        return state._replace(active_epoch_id=layout.epoch_id, awaited_names=awaited_names)
 
     def learn_record(self, record: EpochRecord) -> None:
         if host := self._find_host():

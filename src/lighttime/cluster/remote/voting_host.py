@@ -55,6 +55,9 @@ class VotingHost(LocalHost):
             self.ask_voter(Read())
         return self._voter_state.record.layout if self._voter_state else None
 
+    def has_started_clock(self) -> bool:
+        return self._voter_state is not None and self._voter_state.record.has_started
+
     def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
         status = super().get_status(inspect_processes=inspect_processes)
         status.missing_voters = self.missing_voters if status.is_active else []
