@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from lighttime.client.endpoints import connect_to_node
+from lighttime.client import Client, NodeUnreachableError
 from lighttime.cluster.launch.status import get_run_status
 from lighttime.cluster.manifest import read_manifest
 from tests.support.cluster import (
@@ -62,6 +62,7 @@ def test_five_hosts_survive_the_loss_of_each_node_host_without_a_launcher(cluste
         name = get_run_status(cluster.run_directory).nodes[0].host
         destroy_host(cluster.testbed, cluster.daemons[name])
         names.remove(name)
+        cluster.submit_bundle(f"without-{name}")
         wait_for_hosts(cluster.run_directory, cluster.daemons[min(names)], names)
         assert read_manifest(cluster.run_directory).layout.epoch == 0
     cluster.check_bundles()
@@ -108,8 +109,8 @@ def test_a_minority_stops_serving_and_a_stop_reports_what_is_unknown(cluster):
         cluster.daemons[name].cut_power()
     (host,) = find_local_hosts(cluster.daemons["a"].directory)
     wait_until(lambda: not host.get_status().has_supervisor, "host a has no lease")
-    with pytest.raises(OSError):
-        connect_to_node(cluster.run_directory, 0)
+    with pytest.raises(NodeUnreachableError), Client(cluster.run_directory, timeout=0.5) as client:
+        client.open_receiver("rover:50")
     text = "a failover, which cannot proceed: it needs 2 of 3 voters, and lacks host b"
     wait_for_status(cluster.run_directory, "stalled", lambda s: text in "".join(s.waiting_for))
     cluster.launcher.kill()

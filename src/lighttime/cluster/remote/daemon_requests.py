@@ -1,6 +1,7 @@
 """Executes the requests that a host daemon receives from authenticated launchers."""
 
 import contextlib
+import os
 import select
 import shutil
 import signal
@@ -31,15 +32,23 @@ from lighttime.cluster.remote.voting_host import VotingHost
 from lighttime.cluster.remote.worker import EXIT_REFUSED, EXPORT_LOCK_NAME, check_stores_exist
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config_files import load_run_config
+from lighttime.store.file_io import has_payload_space
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
 _REQUEST_DECODER: Final = msgspec.msgpack.Decoder(messages.AnyRequest)
-_MIN_REJOIN_FREE_SIZE: Final = 128 << 20  # twice that below which a node refuses submissions
 
 
 def _refuse_release(release: str) -> None:
     raise RunError(messages.describe_mixed_releases(messages.get_release(), release))
+
+
+def _has_disk_space(directory: Path) -> bool:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        return has_payload_space(descriptor, 0, is_accepted=False)
+    finally:
+        os.close(descriptor)
 
 
 class _Session:
@@ -158,9 +167,8 @@ class RequestServer:
                 host = self._registry.find_run(run_id)
                 return None if host is None else host.ask_voter(voter_request)
             case messages.CheckRejoin(_, hosts):
-                free_size = shutil.disk_usage(self._registry.directory).free
                 is_connected = not (hosts and probe_daemons(hosts, self._registry.key))
-                return is_connected and free_size >= _MIN_REJOIN_FREE_SIZE
+                return is_connected and _has_disk_space(self._registry.directory)
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
