@@ -93,16 +93,19 @@ class HostFaults:
             self._wait_for_mirror(node)
 
     def _wait_for_mirror(self, node: int) -> None:
+        """A node may have replaced the mirrors of the layout, so those of any host count."""
         system, layout = self._system, self._system.get_layout()
-        store_state, mirror_state = (
-            system.get_host(system.get_daemon_index(layout, host)).state
-            for host in layout.get_replica_hosts(node)
-        )
+        states = [system.get_host(index).state for index in self._all_indexes]
+        store_state = states[system.get_daemon_index(layout, layout.node_hosts[node])]
+        directories = [state.mirror_directory / str(node) for state in states]
         store_directory = store_state.get_store_directory(layout.node_names[node])
         sequence = wait_until(partial(_read_last_sequence, store_directory), "the store is read")
         wait_until(
-            lambda: _read_last_sequence(mirror_state.mirror_directory / str(node)) >= sequence,
-            f"the mirror of node {node} has frame {sequence}",
+            lambda: (
+                sum(_read_last_sequence(path) >= sequence for path in directories)
+                >= len(layout.get_mirrors(node))
+            ),
+            f"the mirrors of node {node} have frame {sequence}",
         )
 
     def _is_replaceable(self, index: int) -> bool:
