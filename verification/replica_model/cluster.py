@@ -1,7 +1,7 @@
 """The model's machines, disks, run directories and network."""
 
 import itertools
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from random import Random
 from typing import NamedTuple, Self
