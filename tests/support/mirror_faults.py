@@ -23,17 +23,21 @@ def inject_disk_faults(directory):
 
         return call_slowly
 
-    def allocate_range(*arguments, call=os.posix_fallocate):
-        if full_path.exists():
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-        return call(*arguments)
+    def fail_call(call):
+        def call_unless_full(*arguments, **options):
+            if full_path.exists():
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            return call(*arguments, **options)
+
+        return call_unless_full
 
     def get_disk_status(fd, call=os.fstatvfs):
         status = call(fd)
         return os.statvfs_result((*status[:3], 0, 0, *status[5:])) if full_path.exists() else status
 
     os.fdatasync, os.fsync = delay_call(os.fdatasync), delay_call(os.fsync)
-    os.posix_fallocate, os.fstatvfs = allocate_range, get_disk_status
+    os.posix_fallocate, os.mkdir = fail_call(os.posix_fallocate), fail_call(os.mkdir)
+    os.fstatvfs = get_disk_status
 
 
 def create_guard(directory):

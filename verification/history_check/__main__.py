@@ -44,6 +44,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     hosts.add_argument("--hosts", type=parse_path, help="hosts file; inject the faults yourself")
     add_option("--failover", type=float, default=0, help="its timeout in seconds; no operator acts")
     add_option("--voter-only", action="store_true", help="the last daemon only votes")
+    add_option("--one-node-host", action="store_true", help="the other daemons have only mirrors")
     add_option("--no-mirror", action="store_true", help="stores have witnesses, and no mirrors")
     add_option("--damage", action="store_true", help="damage payloads instead of replacing disks")
     add_option("--duration", type=float, default=300, help="wall seconds of load with --hosts")
@@ -124,7 +125,7 @@ def run_check(options: argparse.Namespace) -> dict:
             violations.append(Violation("client-alive", str(error)))
             system.abort_clients()
             injector.finish_repairs()
-        violations += injector.host_faults.violations
+        violations += injector.host_faults.violations + injector.mirror_faults.violations
         exit_status = system.stop_run()
         history = {}
         if options.no_drain:

@@ -16,6 +16,7 @@ from lighttime.emulator.context import PHASE_RUNNING
 from verification.history_check.disks import fill_disk, remove_filler
 from verification.history_check.failover_faults import FailoverFaults
 from verification.history_check.host_faults import HostFaults
+from verification.history_check.mirror_faults import MirrorFaults
 from verification.history_check.service import Service
 from verification.history_check.system import System
 
@@ -51,6 +52,7 @@ class FaultInjector:
         self._target = ""  # of the current fault, for `log`
         self.counts: Counter[str] = Counter()
         self.host_faults = HostFaults(system, self._random)
+        self.mirror_faults = MirrorFaults(system)
         if options.failover:
             self.host_faults = FailoverFaults(system, self._random, options.failover)
 
@@ -87,7 +89,10 @@ class FaultInjector:
         if self._options.damage:
             faults += [("damaged payload", self._damage_payloads)] * 4
         elif not self._options.full_relay:
-            for name, indexes, inject_fault in self.host_faults.list_faults():
+            for name, indexes, inject_fault in [
+                *self.host_faults.list_faults(),
+                *self.mirror_faults.list_faults(),
+            ]:
                 faults.append((name, partial(self._inject_host_fault, indexes, inject_fault)))
         if system.disks:
             faults.append(("full disk", self._fill_disk))
@@ -193,7 +198,7 @@ class FaultInjector:
         return True
 
     def _inject_host_fault(self, indexes: list[int], inject_fault: Callable[[int], bool]) -> bool:
-        """A store has one mirror, so all nodes must be running before and after."""
+        """A store survives one lost replica, so all nodes must be running before and after."""
         self._repairs.run()
         self._system.wait_until_running()
         index = self._random.choice(indexes)

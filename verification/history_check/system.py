@@ -143,12 +143,13 @@ class System(contextlib.ExitStack):
         options, indexes = self._options, sorted(indexes)
         lines = [f'key_file = "{self.testbed.key_file.name}"']
         lines += ["mirror = false"] * options.no_mirror
+        has_weights = not options.one_node_host
         lines.append(f'failover_timeout = "{options.failover or OPERATOR_TIMEOUT_S} s"')
         for index in indexes:
             is_voter_only = options.voter_only and index == options.daemons - 1
             lines += ["[[hosts]]", f'name = "{self.daemon_directories[index].name}"']
             lines += [f'address = "{self._get_address(index)}"', f"port = {self._ports[index]}"]
-            lines.append("voter_only = true" if is_voter_only else "weight = 1")
+            lines += ["voter_only = true"] if is_voter_only else ["weight = 1"] * has_weights
         path = self._directory / f"hosts-{'-'.join(map(str, indexes))}.toml"
         path.write_text("\n".join(lines) + "\n")
         return path
@@ -196,13 +197,16 @@ class System(contextlib.ExitStack):
                 service.process.wait(STACK_DUMP_TIMEOUT_S)
 
     def list_full_intervals(self, node: int) -> list[Interval] | None:
-        """Return when `node` may regard its disk or its mirror's as full; None if unobserved."""
+        """Return when `node` may regard its disk or a mirror's as full; None if unobserved.
+
+        Either of two mirrors counts, since the other may be paused. `MirrorFaults` is stricter.
+        """
         if not self._full_intervals:
             return None
         intervals = []
         end_times = [start_time for start_time, _ in self._layouts[1:]] + [math.inf]
         for (start_time, layout), end_time in zip(self._layouts, end_times, strict=True):
-            delays = (LOCAL_DISK_DELAY_S, MIRROR_DISK_DELAY_S)
+            delays = (LOCAL_DISK_DELAY_S, MIRROR_DISK_DELAY_S, MIRROR_DISK_DELAY_S)
             for host, delay in zip(layout.get_replica_hosts(node), delays, strict=False):
                 intervals += [
                     (start, end + delay)

@@ -21,13 +21,13 @@ from lighttime.emulator.mirror.requests import (
     receive_copy,
     track_copy,
 )
-from lighttime.emulator.mirror.sessions import Connector, MirrorAddress, SessionClient
+from lighttime.emulator.mirror.sessions import Connector, MirrorAddress, ServerError, SessionClient
 from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.store.history import History
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Member, Piece
 from lighttime.store.log_writer import LogWriter
-from lighttime.store.quorum import OWN_REPLICA
+from lighttime.store.quorum import OWN_REPLICA, ReplicaState
 from lighttime.store.recovery import RecoveryState
 from lighttime.store.restore_guard import RestoreGuard
 from lighttime.transport.blocking import BlockingConnection
@@ -204,6 +204,22 @@ class MirrorClient(SessionClient):
             self._initial_members, self._previous_hosts, self._addresses
         )
 
+    def _fence_mirror(
+        self,
+        state: RecoveryState,
+        host: str,
+        progress: SessionProgress,
+        connection: BlockingConnection,
+    ) -> ReplicaState:
+        sequence = state.selection.history.confirmed_sequence
+        claim = replace(self._claim, host=host, nonce=state.nonce, confirmed_sequence=sequence)
+        while isinstance(
+            reply := open_mirror(connection, replace(claim, term=state.term), progress),
+            protocol.TermRejected,
+        ):
+            state.term = reply.term + 1
+        return reply.replica
+
     def _compare_mirror(
         self,
         state: RecoveryState,
@@ -214,20 +230,13 @@ class MirrorClient(SessionClient):
         """Fence the mirror on `host`, and copy it if that is all that is pending."""
         selection = state.selection
         progress.step_count = 0
-        while True:
-            reply = open_mirror(
-                connection,
-                self._claim,
-                progress,
-                host=host,
-                term=state.term,
-                nonce=state.nonce,
-                confirmed_sequence=selection.history.confirmed_sequence,
-            )
-            if isinstance(reply, protocol.Opened):
-                break
-            state.term = reply.term + 1
-        selection.add_replica(host, reply.replica)
+        try:
+            selection.add_replica(host, self._fence_mirror(state, host, progress, connection))
+        except ServerError as error:
+            # Only a mirror that does not exist needs space to open. The other one can commit.
+            if not (error.full_disk_error and len(self._initial_members) > 2):
+                raise
+            selection.add_replica(host, ReplicaState())
         if self._guard is not None and selection.is_store_rolled_back():
             self._guard.mark_disk()
         if self._list_pending_hosts(state) == [host]:

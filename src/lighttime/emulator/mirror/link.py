@@ -10,6 +10,8 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from typing import Final, NamedTuple
 
+from msgspec.structs import replace
+
 from lighttime.emulator.mirror import protocol
 from lighttime.emulator.mirror.protocol import receive_message, send_message
 from lighttime.emulator.mirror.requests import (
@@ -149,19 +151,17 @@ class MirrorLink(SessionClient):
     def _open_mirror(self, connection: BlockingConnection) -> protocol.Opened:
         self._progress.step_count = 0
         history = self._replica.get_history()
-        opened = open_mirror(
-            connection,
+        claim = replace(
             self._context.claim,
-            self._progress,
             host=self.address.host,
             sequence=history.sequence,
             confirmed_sequence=history.confirmed_sequence,
             synced_sequence=self.synced_sequence,
             is_optional=self._context.has_substitute(self),
         )
+        opened = open_mirror(connection, claim, self._progress)
         if isinstance(opened, protocol.TermRejected):
-            node = self._context.claim.node
-            raise FencedError(f"another incarnation of node {node} has taken over its mirror")
+            raise FencedError(f"another incarnation of node {claim.node} has taken over its mirror")
         self.full_disk = ""
         return opened
 

@@ -2,8 +2,6 @@
 
 from collections.abc import Callable, Iterable, Iterator
 
-from msgspec.structs import replace
-
 from lighttime.emulator.mirror import protocol
 from lighttime.emulator.mirror.protocol import receive_message, send_message
 from lighttime.emulator.mirror.sessions import check_reply
@@ -29,13 +27,9 @@ class SessionProgress:
 
 
 def open_mirror(
-    connection: BlockingConnection,
-    claim: protocol.Open,
-    progress: SessionProgress,
-    **fields: object,
+    connection: BlockingConnection, claim: protocol.Open, progress: SessionProgress
 ) -> protocol.Opened | protocol.TermRejected:
-    """Send `claim` with the changed `fields`."""
-    send_message(connection, replace(claim, **fields))
+    send_message(connection, claim)
     while isinstance(reply := receive_message(connection), protocol.Verifying):
         progress.record_step()
     if isinstance(reply, protocol.TermRejected):

@@ -1,0 +1,71 @@
+"""Paced runs whose stores have two mirrors."""
+
+import signal
+
+import pytest
+
+from lighttime.client import Client
+from lighttime.cluster.manifest import read_manifest
+from lighttime.store.errors import StoreError
+from lighttime.store.layout import read_active_segment
+from tests.support.cluster import find_local_hosts, wait_for_status, wait_until
+from tests.support.paced_cluster import Cluster
+
+
+@pytest.fixture
+def cluster(testbed):
+    testbed.expected_exception = "^FencedError"
+    return Cluster(testbed)
+
+
+def read_mirror_names(cluster, node_name):
+    """Return the mirrors that the log of the store on host a names."""
+    state = find_local_hosts(cluster.daemons["a"].directory)[0].state
+    try:
+        frames = read_active_segment(state.get_store_directory(node_name) / "current")[1].frames
+    except (OSError, StoreError):
+        return set()
+    return {member.host for member in [f.members for f in frames if f.members][-1][1:]}
+
+
+def test_run_continues_and_ends_without_the_host_of_a_mirror(cluster):
+    cluster.start_run("abc")
+    cluster.daemons["b"].cut_power()
+    cluster.submit_bundle("late")
+    status = wait_for_status(
+        cluster.run_directory, "running", lambda item: "1 more" in "".join(item.lagging_mirrors)
+    )
+    assert status.waiting_for == []
+    assert (
+        "lagging: the mirror of node rover and 1 more on host b: "
+        in cluster.testbed.run_command("status", "run")
+    )
+    cluster.check_bundles()
+    assert "Audit passed" in cluster.launcher.wait_for_exit()
+
+
+def test_mirror_is_replaced_without_a_restart_and_then_restores_its_node(cluster):
+    """Without a launcher, the run directory never learns where the node has moved."""
+    cluster.testbed.failover_timeout = "4 s"
+    cluster.start_run("abcde")
+    pids = [node.pid for node in wait_for_status(cluster.run_directory, "running").nodes]
+    cluster.launcher.kill()
+    assert read_manifest(cluster.run_directory).layout.get_mirrors(0) == [1, 2]
+    cluster.daemons["b"].cut_power()
+    wait_until(lambda: read_mirror_names(cluster, "rover") == {"c", "d"}, "d has replaced b")
+    with Client(cluster.run_directory) as client:
+        first = client.submit("rover", "earth", b"second", name="second", key="second")
+        assert [n.pid for n in wait_for_status(cluster.run_directory, "running").nodes] == pids
+        # The host neither answers nor closes its connections.
+        cluster.daemons["a"].command.process.send_signal(signal.SIGSTOP)
+        state = find_local_hosts(cluster.daemons["a"].directory)[0].state
+        for node in range(2):
+            state.get_node_lock(node).signal_holder(signal.SIGSTOP)
+        client.submit("rover", "earth", b"third", name="third")
+        repeated = client.submit("rover", "earth", b"second", name="second", key="second")
+    assert repeated.is_duplicate and repeated.bundle_id == first.bundle_id
+    cluster.submit_bundle("fourth")  # a new client begins with the address of a
+    assert read_manifest(cluster.run_directory).layout.epoch == 0
+    cluster.names |= {"second", "third"}
+    cluster.daemons["a"].cut_power()
+    cluster.check_bundles()
