@@ -2,7 +2,7 @@
 
 python benchmarks/submission_latency.py [--mirror] [--count 2000] [--mirror-faults]
 
-With --mirror-faults, all nodes are on the first host, and the second is in turn healthy, slow (200 ms
+With --mirror-faults, the first host has all nodes, and the second is in turn healthy, slow (200 ms
 per sync), full and paused. The rounds alternate, so that all four share the machine's noise.
 """
 
