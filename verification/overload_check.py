@@ -22,7 +22,7 @@ from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import HostEntry
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.transport.cluster_key import read_key
-from tests.support.cluster import Testbed, wait_until
+from tests.support.cluster import Testbed, wait_for_status
 from verification.history_check.disks import mount_disk
 
 DISK_SIZE = 1_500_000_000
@@ -84,7 +84,7 @@ def main() -> int:
         hosts_path = testbed.write_hosts_file([testbed.start_daemon(d.name) for d in disks])
         arguments = ("--hosts", hosts_path, "--speed", 200, "--payload", "virtual")
         testbed.start_command("run", "scenario", "--out", "run", *arguments, "--no-preflight")
-        wait_until((directory / "run" / "endpoints.json").exists, "the run is deployed")
+        wait_for_status(directory / "run", "running")
         manifest = read_manifest(directory / "run")
         for entry in manifest.layout.hosts:
             arguments = manifest, entry, durations

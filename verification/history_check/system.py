@@ -22,7 +22,7 @@ from lighttime.cluster.placement.layout import Layout
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.scenario.writer import format_scenario, write_files
-from tests.support.cluster import Testbed, wait_until
+from tests.support.cluster import Testbed, find_local_hosts, wait_until
 from verification.history_check import records
 from verification.history_check.clients import ClientConfig
 from verification.history_check.disks import Interval, monitor_disk, mount_disk
@@ -94,6 +94,7 @@ class System(contextlib.ExitStack):
         directories = [self._create_disk(index) for index in range(disk_count)]
         self.callback(self._save_run_files)
         self.testbed = self.enter_context(Testbed(self._directory))
+        self.callback(self._kill_hosts)
         arguments = ["--speed", options.speed, "--seed", options.seed, "--payload", options.payload]
         if options.hosts or options.daemons:
             arguments += ["--hosts", options.hosts or self._start_daemons(directories)]
@@ -264,6 +265,11 @@ class System(contextlib.ExitStack):
             self.disks.append(directory)
         self._full_intervals.append(self.enter_context(monitor_disk(directory)))
         return directory
+
+    def _kill_hosts(self) -> None:
+        for directory in self.daemon_directories:
+            for host in find_local_hosts(directory):
+                host.kill_processes()
 
     def _save_run_files(self) -> None:
         """Copy the files from the disks, which are about to be discarded."""
