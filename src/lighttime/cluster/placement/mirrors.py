@@ -56,13 +56,13 @@ def place_second_mirrors(
 ) -> list[int]:
     """Return the host of each node's second mirror, or nothing with under three hosts.
 
-    Hosts with first mirrors are preferred, so that the host of a bottleneck group gets none.
+    A host with nodes and no first mirror, such as that of a bottleneck group, is the last choice.
     """
-    used_hosts = set(mirror_hosts)
+    avoided_hosts = set(node_hosts) - set(mirror_hosts)
     return [
         min(
             (h for h in list_mirror_candidates(node, node_hosts[node], host_count) if h != first),
-            key=lambda host: host not in used_hosts,
+            key=avoided_hosts.__contains__,
         )
         for node, first in enumerate(mirror_hosts if host_count > 2 else [])
     ]
