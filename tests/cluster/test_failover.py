@@ -81,6 +81,19 @@ def test_a_launcher_casts_the_deciding_vote_of_two_hosts_and_reports_the_run(clu
     assert "Audit passed" in cluster.launcher.wait_for_exit()
 
 
+@pytest.mark.parametrize("command", ["resume", "stop"])
+def test_a_command_waits_for_the_failover(cluster, command):
+    cluster.start_run("ab")
+    cluster.launcher.kill()
+    destroy_host(cluster.testbed, cluster.daemons["a"])
+    launcher = cluster.testbed.start_command(command, "run")
+    if command == "resume":
+        cluster.submit_bundle("during")
+        cluster.testbed.run_command("stop", "run")
+    assert "Audit passed" in launcher.wait_for_exit()
+    cluster.check_bundles()
+
+
 def test_a_paused_host_is_fenced_and_gets_its_nodes_back(cluster, monkeypatch):
     monkeypatch.setattr(
         cluster,

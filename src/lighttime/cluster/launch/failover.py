@@ -35,6 +35,7 @@ _IDLE_INTERVAL_S: Final = 0.5
 # In heartbeat intervals.
 _RANK_DELAY: Final = 2
 _RETRY_DELAY_RANGE: Final = (2, 6)
+_REFUSAL_DELAY_FACTOR: Final = 3  # an attempt may read every log, so a lasting refusal is paced
 _logger: Final = logging.getLogger(__name__)
 
 
@@ -293,16 +294,17 @@ class Failover:
         attempt = self._attempt = _Attempt(self._site, state, heartbeats, self._key)
 
         def run_attempt() -> None:
-            problem = ""
+            problem, delay = "", random.uniform(*_RETRY_DELAY_RANGE) * detector.interval_s
             try:
                 attempt.change_epoch(hosts)
             except (OSError, InputError, RunError) as error:
                 problem = str(error) or repr(error)
+                if isinstance(error, InputError) and problem == self.problem:
+                    delay *= _REFUSAL_DELAY_FACTOR
             except RuntimeError:  # an exiting interpreter refuses work for a thread pool
                 if not self._closed.is_set():
                     raise
             finally:
-                delay = random.uniform(*_RETRY_DELAY_RANGE) * detector.interval_s
                 self._retry_time, self._attempt = time.monotonic() + delay, None
             if problem and problem != self.problem:
                 _logger.info("run %s: cannot fail over: %s", state.layout.run_id, problem)

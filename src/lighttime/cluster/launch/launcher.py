@@ -256,6 +256,11 @@ class Launcher:
             are_stores_unneeded = self._audit_run(directory)
         if are_stores_unneeded and monitor is not None:
             monitor.deployment.remove_run()
+            if lost_hosts := manifest.layout.lost_hosts:
+                layout = msgspec.structs.replace(manifest.layout, hosts=lost_hosts)
+                key = read_key(Path(manifest.key_file))
+                with contextlib.closing(Deployment.connect(layout, key)) as deployment:
+                    deployment.remove_run()
 
     def _deploy_run(
         self, directory: Path, renew_manifest: Callable[[Path, Manifest], Manifest]
@@ -269,10 +274,11 @@ class Launcher:
             try:
                 manifest = renew_manifest(directory, manifest) if is_deployable else manifest
             except InputError as error:
-                if not self._stop_requested.is_set():
+                is_live = isinstance(error, provisioning.SilentHostsError)
+                if not (is_live or self._stop_requested.is_set()):
                     raise
                 self.on_warning(restore_paths(str(error), self.run_directory))
-                is_deployable = False  # a stop still reaches the hosts that answer
+                is_deployable = False  # the monitor still reaches the hosts that answer
                 manifest = self._read_manifest()
             if damage and is_deployable:
                 self.on_warning(f"{damage}; collecting the results again")

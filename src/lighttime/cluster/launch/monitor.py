@@ -9,7 +9,6 @@ from threading import Event
 from typing import Final
 
 from lighttime.client.endpoints import ACKNOWLEDGED_DIRECTORY_NAME, UNKNOWN_MARKER_NAME
-from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import Host, HostStatus
@@ -37,6 +36,7 @@ from lighttime.cluster.manifest import (
     record_run_failure,
     update_manifest,
 )
+from lighttime.cluster.placement.failover import is_failover_expected
 from lighttime.cluster.placement.layout import Layout
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
@@ -67,10 +67,8 @@ class MissingHostsError(RunError):
 
 def _get_stop_timeout(layout: Layout, statuses: list[HostStatus]) -> float:
     """Return how long a stop waits for missing hosts, which includes a failover that can begin."""
-    names = {layout.directory.get_voter_name(), *(status.host_name for status in statuses)}
-    timeout = STOP_TIMEOUT_S + layout.failover_timeout / SECOND
-    can_fail_over = EpochRecord(layout).has_majority(names) and timeout < CLOSE_TIMEOUT_S
-    return timeout if can_fail_over else STOP_TIMEOUT_S
+    is_expected = is_failover_expected(layout, statuses)
+    return STOP_TIMEOUT_S + (layout.failover_timeout / SECOND if is_expected else 0)
 
 
 def _are_nodes_closed(nodes: list[NodeStatus]) -> bool:

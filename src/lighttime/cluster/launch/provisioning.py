@@ -26,6 +26,7 @@ from lighttime.cluster.manifest import (
     update_manifest,
     write_manifest,
 )
+from lighttime.cluster.placement.failover import can_attach_launcher
 from lighttime.cluster.placement.groups import choose_groups
 from lighttime.cluster.placement.layout import (
     Assignment,
@@ -52,6 +53,10 @@ from lighttime.store.file_io import create_directory
 from lighttime.transport.cluster_key import read_key
 
 
+class SilentHostsError(InputError):
+    """Some daemons do not answer, but the run continues, so a launcher can still attach."""
+
+
 def hold_daemons(
     resources: contextlib.ExitStack, hosts: list[HostEntry], key: bytes
 ) -> list[Machine]:
@@ -71,6 +76,11 @@ def hold_recorded_daemons(resources: contextlib.ExitStack, manifest: Manifest) -
     ]
     results = enumerate(connect_daemons(clients, key))
     problems = {index: item.message for index, item in results if isinstance(item, DaemonProblem)}
+    if problems and not manifest.failure and (manifest.is_deployed or layout.base_epoch_id):
+        with contextlib.closing(Deployment.connect(layout, key)) as deployment:
+            if can_attach_launcher(layout, deployment.poll_hosts()):
+                names = ", ".join(map(layout.get_host_name, problems))
+                raise SilentHostsError(f"no daemon answers on {names}; the others continue the run")
     is_stopped = manifest.is_stopping and not manifest.has_finished
     if layout.speed is not None or is_stopped or problems.keys() & layout.node_hosts:
         raise_problems(list(problems.values()))

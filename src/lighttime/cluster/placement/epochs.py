@@ -124,12 +124,12 @@ def _check_omitted_hosts(layout: Layout, hosts: list[HostEntry], node: int) -> N
     omitted = " and ".join(sorted(names - {host.name for host in hosts if not host.voter_only}))
     if omitted and not layout.mirror_hosts:
         raise InputError(
-            f"the hosts file omits {omitted}, whose nodes cannot move because the run has no "
+            f"the next epoch omits {omitted}, whose nodes cannot move because the run has no "
             "mirrors"
         )
     if omitted:
         raise InputError(
-            f"the hosts file omits {omitted}, and no other host has a complete, current copy of "
+            f"the next epoch omits {omitted}, and no other host has a complete, current copy of "
             f"the store of node {layout.node_names[node]}; keep a host that has one until the run "
             "is in the state `running` again"
         )

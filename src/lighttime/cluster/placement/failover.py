@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Mapping
+from typing import Final
 
 import msgspec
 from msgspec.structs import replace
@@ -10,6 +11,9 @@ from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
+from lighttime.plan.constants import SECOND
+
+MAX_AWAITED_TIMEOUT: Final = 60 * SECOND  # `stop` and `resume` do not wait for a later failover
 
 
 class Heartbeat(msgspec.Struct, frozen=True):
@@ -102,6 +106,31 @@ def needs_other_hosts(
     is_fragile = len(hosts) > 2 and not record.has_majority(voter_names - {hosts[0].name})
     needed_names = _list_needed_hosts(layout, awaited_names)
     return is_fragile or not needed_names <= names <= {host.name for host in layout.hosts}
+
+
+def is_failover_expected(layout: Layout, statuses: list[HostStatus]) -> bool:
+    """Return whether the hosts that answer, with a launcher, can fail over soon enough to await."""
+    names = {layout.directory.get_voter_name(), *(status.host_name for status in statuses)}
+    return layout.failover_timeout <= MAX_AWAITED_TIMEOUT and EpochRecord(layout).has_majority(
+        names
+    )
+
+
+def can_attach_launcher(layout: Layout, statuses: list[HostStatus]) -> bool:
+    """Return whether the run continues without an operator, although some hosts do not answer."""
+    answers = [status for status in statuses if not status.connection_error]
+    names = {status.host_name for status in answers}
+    is_live = all(
+        status.epoch == layout.epoch
+        and (status.is_active or status.is_standby)
+        and not status.failure
+        for status in answers
+    )
+    is_redundant = _list_needed_hosts(layout, ()) <= names and all(
+        status.has_supervisor and (layout.speed is None or status.elapsed_time is not None)
+        for status in answers
+    )
+    return is_live and (is_redundant or is_failover_expected(layout, statuses))
 
 
 def limit_added_hosts(

@@ -73,6 +73,7 @@ class FailureDetector:
     def _probe_host(self, host: RemoteHost) -> None:
         peer = self._peers[host.entry.name]
         timeout = max(STATUS_TIMEOUT_S, self.timeout_s / _MIN_CONNECTIONS_PER_TIMEOUT)
+        host.connect_timeout = timeout  # a starved daemon needs seconds for a handshake
         with contextlib.closing(host):
             while not self._closed.is_set():
                 request_time = time.monotonic()

@@ -36,6 +36,7 @@ class DaemonClient:
 
     def __init__(self, entry: HostEntry, key: bytes) -> None:
         self.entry = entry
+        self.connect_timeout = CONNECT_TIMEOUT_S
         self._key = key
         self._connection: BlockingConnection | None = None
         self._is_aborted = False
@@ -104,7 +105,7 @@ class DaemonClient:
         try:
             if self._connection is None:
                 address = (self.entry.address, self.entry.port)
-                self._connection = open_connection(address, self._key, CONNECT_TIMEOUT_S)
+                self._connection = open_connection(address, self._key, self.connect_timeout)
             if self._is_aborted:
                 raise ConnectionAbortedError("the request was aborted")
             yield self._connection
