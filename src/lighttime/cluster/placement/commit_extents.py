@@ -55,7 +55,7 @@ def describe_outdated_store(
         for node, sequence in witnesses[name].acknowledged.items():
             if sequence > max((item.get_sequence(node) for item in sources.values()), default=0):
                 return (
-                    f"the hosts file omits {name}, which knows of later commits of node "
+                    f"the next epoch omits {name}, which knows of later commits of node "
                     f"{layout.node_names[node]} than the listed hosts have; list it too"
                 )
     min_epoch = max((item.min_epoch for item in sources.values()), default=NO_EPOCH)
