@@ -28,7 +28,7 @@ OLD_VOTER = "run; back_up a; partition b; resume run ac; crash c; restore a; hea
 OLD_EPOCH = "run; back_up a; resume run a; restore a"
 SECOND_EPOCH = "partition c; resume run ab; restore a +0; partition b run; unpause second"
 LOST_VOTE = "partition b; pause second Read a; heal"  # the request to b has been waiting
-RESTART_WITHOUT_MIRROR = "run; back_up a +1000; crash a +0; erase_mirrors b x +0; restore a"
+RESTART_WITHOUT_MIRROR = "run; back_up a; crash a +0; erase_mirrors b x +0; restore a"
 RESTORE_WITHOUT_MIRROR = "run; back_up a; restore_replicas a +0; erase_mirrors b"
 SECOND_RESTORE = (
     "run; back_up a; restore_replicas a +12; back_up a; restore_replicas a +0; crash b; "
@@ -95,8 +95,8 @@ SCHEDULES = {
     "verified store": (WITH_SPARE, "run; partition c; back_up a; partition b +0; restore a"),
     "mirrored commit": (THREE_HOSTS, "run"),
     "retained mirror": (
-        WITH_SPARE,
-        "run; stall_mirror b +12; partition c; partition a d +0; resume run bc",
+        WITH_SPARE._replace(is_detached=True),
+        "run; partition d; stall_mirror b; heal +40; partition c; partition a d +0; resume run bc",
     ),
     "current replica": (TWO_HOSTS, f"{OLD_EPOCH}; resume run a"),
     "newest replica": (TWO_HOSTS, "run; back_up a; restore a"),
@@ -104,8 +104,11 @@ SCHEDULES = {
         TWO_DETACHED,
         "run; back_up a; partition b; restore a; pause a Accept; resume run a; heal; resume run ab",
     ),
-    "mirror's owner": (THREE_DETACHED, "run; partition a; resume run bc; heal"),
-    "fencing": (THREE_DETACHED, "run; partition a; resume run bc; kill_nodes a; heal"),
+    "mirror's owner": (THREE_DETACHED, "run; partition a; resume run bc; heal +0; cut_link a c"),
+    "fencing": (
+        THREE_DETACHED,
+        "run; partition a; resume run bc; kill_nodes a; kill_nodes a; heal +0; cut_link a c",
+    ),
     "witness hosts": (UNMIRRORED, "run"),
     "former witnesses": (WITH_VOTER, "run; resume run bc; back_up b; restore b +0; resume run abc"),
     "detected rollback": (
@@ -221,7 +224,7 @@ def test_rollback_without_a_surviving_witness_is_the_limit(configuration, text):
     "text",
     [
         "run; crash b",
-        "run; partition c; kill_nodes a +1000",
+        "run; partition c; kill_nodes a",
         "run; crash b; stall_mirror b; crash c",
     ],
 )

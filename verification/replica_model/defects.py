@@ -67,6 +67,11 @@ def skip_mirrors_after_restart(selection, _, can_skip=ReplicaSelection.can_skip_
     return can_skip(selection, True)
 
 
+def ignore_epochs(claim, owner, history, _):
+    term = max(owner.term, history.term)
+    return None if claim == owner or claim.term > term else term
+
+
 def count_new_mirrors(mirrors, synced_sequences, _, find_sequence=quorum.find_mirrored_sequence):
     return find_sequence(mirrors, synced_sequences, 1 << 60)
 
@@ -116,7 +121,7 @@ DEFECTS = {
     "newest replica": (ReplicaSelection, "select_source", select_first_source),
     "replacement": (History, "has_frame_of", lambda *_: True),
     "mirror's owner": (ownership, "find_blocking_term", lambda *_: None),
-    "fencing": (ownership, "check_epoch", lambda *_: None),
+    "fencing": (ownership, "find_blocking_term", ignore_epochs),
     "witness hosts": (witnesses, "list_witness_hosts", lambda layout: [[]] * len(layout.hosts)),
     "former witnesses": (
         *(witnesses, "list_consulted_hosts"),

@@ -7,7 +7,7 @@ from verification.replica_model.cluster import HOST_NAMES, Configuration
 
 DIRECTORY_LABELS = ["run", "second"]
 ACTION_COUNTS = [4, 7, 12]
-SETTLING_STEP_COUNT = 400
+SETTLING_STEP_COUNT = 600
 STEP_COUNTS = [0, 3, 10, 25, 60, 150, SETTLING_STEP_COUNT, SETTLING_STEP_COUNT]
 RACING_STEP_COUNTS = [0, 0, 3, 6, 12, 25, 50]  # launchers overlap
 HOST_ACTIONS = {
