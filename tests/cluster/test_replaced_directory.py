@@ -37,7 +37,7 @@ def read_tree(directory):
     ("owner", "name"),
     [
         (LocalHost, "install_assignment"),
-        (provisioning, "_write_endpoints"),
+        (provisioning, "write_endpoints"),
         (LocalHost, "start_nodes"),
         (messages, "receive_files"),
         (results, "export_results"),

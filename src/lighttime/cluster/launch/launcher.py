@@ -204,7 +204,7 @@ class Launcher:
                     provisioning.hold_daemons(resources, hosts_file.hosts, key)
                 elif manifest.layout.hosts:
                     manifest = record_failover(directory, manifest, read_latest_manifest(manifest))
-                    next_hosts = provisioning.hold_recorded_daemons(resources, manifest)
+                    next_hosts = provisioning.hold_recorded_daemons(resources, directory, manifest)
                 manifest = renew_epoch(directory, manifest, next_hosts, force=force)
                 if manifest.layout.is_forced:
                     self.on_warning(

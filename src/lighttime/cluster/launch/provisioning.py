@@ -65,7 +65,22 @@ def hold_daemons(
     return reach_daemons(clients, key)
 
 
-def hold_recorded_daemons(resources: contextlib.ExitStack, manifest: Manifest) -> HostsFile | None:
+def _can_attach_launcher(directory: Path, manifest: Manifest, key: bytes) -> bool:
+    """An attached launcher vouches for no restarted voter, so the others must be a majority."""
+    layout = manifest.layout
+    if manifest.failure or not (manifest.is_deployed or layout.base_epoch_id):
+        return False
+    with (
+        contextlib.closing(Deployment.connect(layout, key)) as deployment,
+        contextlib.closing(Voters.open_for_launcher(directory, manifest)) as voters,
+    ):
+        is_live = can_attach_launcher(layout, deployment.poll_hosts())
+        return is_live and voters.survey_voters().has_majority()
+
+
+def hold_recorded_daemons(
+    resources: contextlib.ExitStack, directory: Path, manifest: Manifest
+) -> HostsFile | None:
     """Hold the daemons of the manifest's epoch, and return None if the epoch can keep them.
 
     An unpaced run that was not stopped omits those without nodes that do not answer.
@@ -76,11 +91,9 @@ def hold_recorded_daemons(resources: contextlib.ExitStack, manifest: Manifest) -
     ]
     results = enumerate(connect_daemons(clients, key))
     problems = {index: item.message for index, item in results if isinstance(item, DaemonProblem)}
-    if problems and not manifest.failure and (manifest.is_deployed or layout.base_epoch_id):
-        with contextlib.closing(Deployment.connect(layout, key)) as deployment:
-            if can_attach_launcher(layout, deployment.poll_hosts()):
-                names = ", ".join(map(layout.get_host_name, problems))
-                raise SilentHostsError(f"no daemon answers on {names}; the others continue the run")
+    if problems and _can_attach_launcher(directory, manifest, key):
+        names = ", ".join(map(layout.get_host_name, problems))
+        raise SilentHostsError(f"no daemon answers on {names}; the others continue the run")
     is_stopped = manifest.is_stopping and not manifest.has_finished
     if layout.speed is not None or is_stopped or problems.keys() & layout.node_hosts:
         raise_problems(list(problems.values()))
