@@ -8,7 +8,14 @@ from lighttime.cluster.launch import deployment
 from lighttime.cluster.placement import epochs, failover
 from lighttime.cluster.placement.layout import Layout
 from lighttime.plan.errors import InputError
-from verification.replica_model.cluster import Cluster, Machine, Process, RunDirectory, Voter
+from verification.replica_model.cluster import (
+    HOST_NAMES,
+    Cluster,
+    Machine,
+    Process,
+    RunDirectory,
+    Voter,
+)
 from verification.replica_model.epoch_changes import EpochProposal
 from verification.replica_model.oracle import Oracle
 from verification.replica_model.voting import Electorate
@@ -55,6 +62,13 @@ class Failover(EpochProposal):
             self._layout, next_layout, str(next(self._cluster.numbers))
         )
 
+    def _has_outdated_store(
+        self, voters: Electorate, survey: Survey, required_epoch: int
+    ) -> Generator[None, None, bool]:
+        inventories = [machine.disk.get_inventory() for machine in self._reach_hosts()]
+        failover.check_replicas(self._layout, inventories, required_epoch)
+        return super()._has_outdated_store(voters, survey, required_epoch)
+
     def _change_epoch(self) -> Process:
         source, layout = self._source, self._layout
         is_launcher = isinstance(source, RunDirectory)
@@ -84,7 +98,7 @@ class Failover(EpochProposal):
         statuses = [machine.get_status() for machine in self._reach_hosts()]
         if deployment.describe_takeover(layout, statuses):
             return None
-        if not failover.is_failover_due(layout, hosts, statuses):
+        if not failover.is_failover_due(layout, hosts, statuses, HOST_NAMES):  # any may be awaited
             return None
         epochs.check_host_names(layout, hosts, [status.host_name for status in statuses])
         return (yield from self._choose_epoch(voters, survey, has_failed=False))

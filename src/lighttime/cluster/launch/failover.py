@@ -23,7 +23,7 @@ from lighttime.cluster.launch.deployment import Deployment, describe_takeover
 from lighttime.cluster.launch.epoch_proposal import EpochProposal
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.placement import failover as rules
-from lighttime.cluster.placement.epochs import check_host_names
+from lighttime.cluster.placement.epochs import HostInventory, check_host_names
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout, Origin
 from lighttime.cluster.remote.heartbeats import FailureDetector
@@ -68,6 +68,13 @@ def _require_daemon(host: Host) -> RemoteHost:
 class _Proposal(EpochProposal):
     def _deactivate_host(self, host: Host) -> None:
         _require_daemon(host).suspend_nodes(self._layout.epoch)
+
+    def _plan_layout(
+        self, inventories: list[HostInventory], required_epoch: int, *, is_forced: bool
+    ) -> Layout:
+        next_layout = super()._plan_layout(inventories, required_epoch, is_forced=is_forced)
+        rules.check_replicas(self._layout, inventories, required_epoch)
+        return next_layout
 
     def _identify_epoch(self, next_layout: Layout) -> Layout:
         return rules.identify_failover(self._layout, next_layout, secrets.token_hex(8))

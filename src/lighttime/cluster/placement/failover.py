@@ -9,9 +9,11 @@ from msgspec.structs import replace
 
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.host import HostStatus
+from lighttime.cluster.placement.epochs import HostInventory, lacks_current_replica
 from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
 from lighttime.plan.constants import SECOND
+from lighttime.plan.errors import InputError
 
 MAX_AWAITED_TIMEOUT: Final = 60 * SECOND  # `stop` and `resume` do not wait for a later failover
 
@@ -164,6 +166,14 @@ def is_failover_due(
         return False
     active_count = sum(status.is_active for status in current)
     return needs_other_hosts(layout, hosts, awaited_names) or active_count < len(hosts)
+
+
+def check_replicas(layout: Layout, inventories: list[HostInventory], required_epoch: int) -> None:
+    """Unlike `resume`, a failover waits for a missing store, because its disk may yet return."""
+    if lacks_current_replica(layout, inventories, required_epoch):
+        raise InputError(
+            "no connected host has a current copy of every store; restore a host or its disk"
+        )
 
 
 def identify_failover(layout: Layout, next_layout: Layout, epoch_id: str) -> Layout:
