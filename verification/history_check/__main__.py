@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import statistics
 import sys
 import time
 from collections import Counter
@@ -15,6 +16,7 @@ from tests.support.cluster import read_summary
 from verification.history_check.checker import HistoryChecker, Violation
 from verification.history_check.faults import FaultInjector
 from verification.history_check.light_time import ArrivalBound
+from verification.history_check.network import enter_private_network
 from verification.history_check.priority import find_reordered_bundles
 from verification.history_check.refusals import RefusalChecker
 from verification.history_check.system import System
@@ -40,10 +42,13 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     hosts = parser.add_mutually_exclusive_group()
     hosts.add_argument("--daemons", type=int, default=0, help="number of loopback daemons")
     hosts.add_argument("--hosts", type=parse_path, help="hosts file; inject the faults yourself")
+    add_option("--failover", type=float, default=0, help="its timeout in seconds; no operator acts")
     add_option("--voter-only", action="store_true", help="the last daemon only votes")
+    add_option("--one-node-host", action="store_true", help="the other daemons have only mirrors")
     add_option("--no-mirror", action="store_true", help="stores have witnesses, and no mirrors")
     add_option("--damage", action="store_true", help="damage payloads instead of replacing disks")
     add_option("--duration", type=float, default=300, help="wall seconds of load with --hosts")
+    add_option("--detach", action="store_true", help="with --hosts, kill the launcher at the start")
     add_option("--no-drain", action="store_true", help="stop under load, and extract the rest")
     scenarios = parser.add_mutually_exclusive_group()
     scenarios.add_argument("--scenario", type=parse_path, help="instead of the built-in one")
@@ -57,11 +62,15 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     options = parser.parse_args(arguments)
     if (options.voter_only or options.no_mirror) and options.daemons < 2:
         parser.error("--voter-only and --no-mirror need --daemons 2 or more")
+    if options.failover and (options.daemons - options.voter_only < 2 or options.no_mirror):
+        parser.error("--failover needs mirrors, and so --daemons 2 or more")
     return options
 
 
 def _apply_load(system: System, injector: FaultInjector, options: argparse.Namespace) -> None:
     if options.hosts:
+        if options.detach:
+            system.launcher.kill_process()
         deadline = time.monotonic() + options.duration
         while time.monotonic() < deadline and not system.stop_path.exists():
             system.supervise_processes()
@@ -116,7 +125,7 @@ def run_check(options: argparse.Namespace) -> dict:
             violations.append(Violation("client-alive", str(error)))
             system.abort_clients()
             injector.finish_repairs()
-        violations += injector.host_faults.violations
+        violations += injector.host_faults.violations + injector.mirror_faults.violations
         exit_status = system.stop_run()
         history = {}
         if options.no_drain:
@@ -145,6 +154,7 @@ def run_check(options: argparse.Namespace) -> dict:
         "faults": injector.counts,
         "outcomes": outcomes,
         "refusals": refusals.cause_counts,
+        "outages": injector.host_faults.outages,
         "violations": violations,
     }
     (options.out / "result.json").write_text(json.dumps(result, indent=1))
@@ -152,7 +162,13 @@ def run_check(options: argparse.Namespace) -> dict:
 
 
 def main() -> int:
-    result = run_check(parse_options())
+    options = parse_options()
+    if options.failover:
+        enter_private_network()
+    result = run_check(options)
+    if outages := result["outages"]:
+        seconds = statistics.median(outages), max(outages)
+        print("served after the timeout: median {:.1f} s, at most {:.1f} s".format(*seconds))
     for section in ("faults", "outcomes", "refusals"):
         counts = ", ".join(f"{name} {count:,}" for name, count in sorted(result[section].items()))
         print(f"{section}: {counts}")
