@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from lighttime.client.endpoints import connect_to_node
+from lighttime.client import Client, NodeUnreachableError
 from lighttime.cluster.launch.status import get_run_status
 from lighttime.cluster.manifest import read_manifest
 from tests.support.cluster import (
@@ -62,6 +62,7 @@ def test_five_hosts_survive_the_loss_of_each_node_host_without_a_launcher(cluste
         name = get_run_status(cluster.run_directory).nodes[0].host
         destroy_host(cluster.testbed, cluster.daemons[name])
         names.remove(name)
+        cluster.submit_bundle(f"without-{name}")
         wait_for_hosts(cluster.run_directory, cluster.daemons[min(names)], names)
         assert read_manifest(cluster.run_directory).layout.epoch == 0
     cluster.check_bundles()
@@ -78,6 +79,19 @@ def test_a_launcher_casts_the_deciding_vote_of_two_hosts_and_reports_the_run(clu
     cluster.submit_bundle("after")
     cluster.check_bundles()
     assert "Audit passed" in cluster.launcher.wait_for_exit()
+
+
+@pytest.mark.parametrize("command", ["resume", "stop"])
+def test_a_command_waits_for_the_failover(cluster, command):
+    cluster.start_run("ab")
+    cluster.launcher.kill()
+    destroy_host(cluster.testbed, cluster.daemons["a"])
+    launcher = cluster.testbed.start_command(command, "run")
+    if command == "resume":
+        cluster.submit_bundle("during")
+        cluster.testbed.run_command("stop", "run")
+    assert "Audit passed" in launcher.wait_for_exit()
+    cluster.check_bundles()
 
 
 def test_a_paused_host_is_fenced_and_gets_its_nodes_back(cluster, monkeypatch):
@@ -105,20 +119,21 @@ def test_a_paused_host_is_fenced_and_gets_its_nodes_back(cluster, monkeypatch):
 def test_a_minority_stops_serving_and_a_stop_reports_what_is_unknown(cluster):
     cluster.start_run("abc")
     for name in "bc":
-        cluster.daemons[name].command.process.send_signal(signal.SIGSTOP)
+        cluster.daemons[name].cut_power()
     (host,) = find_local_hosts(cluster.daemons["a"].directory)
     wait_until(lambda: not host.get_status().has_supervisor, "host a has no lease")
-    with pytest.raises(OSError):
-        connect_to_node(cluster.run_directory, 0)
+    with pytest.raises(NodeUnreachableError), Client(cluster.run_directory, timeout=0.5) as client:
+        client.open_receiver("rover:50")
     text = "a failover, which cannot proceed: it needs 2 of 3 voters, and lacks host b"
     wait_for_status(cluster.run_directory, "stalled", lambda s: text in "".join(s.waiting_for))
     cluster.launcher.kill()
     output = cluster.testbed.run_command("stop", "run", expected_status=1)
     assert "The summary and the report are partial" in output
-    assert not read_summary(cluster.run_directory)["has_passed"]
+    summary = read_summary(cluster.run_directory)
+    assert summary["bundles"]["accepted"] == 1
+    assert "evidence.no_end" in [violation["check"] for violation in summary["violations"]]
     cluster.testbed.run_command("report", "run", "--budget", 0)
-    for name in "bc":
-        cluster.daemons[name].command.process.send_signal(signal.SIGCONT)
+    cluster.start_daemons("b", "c")
     assert "Audit passed" in cluster.testbed.run_command("resume", "run")
     cluster.check_bundles()
 

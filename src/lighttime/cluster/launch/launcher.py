@@ -198,13 +198,14 @@ class Launcher:
         with contextlib.ExitStack() as resources:
 
             def renew_manifest(directory: Path, manifest: Manifest) -> Manifest:
-                if not hosts_file:  # `renew_epoch` follows failovers too, but needs their hosts
+                next_hosts = hosts_file
+                if hosts_file:
+                    key = read_key(hosts_file.key_file)
+                    provisioning.hold_daemons(resources, hosts_file.hosts, key)
+                elif manifest.layout.hosts:
                     manifest = record_failover(directory, manifest, read_latest_manifest(manifest))
-                if manifest.layout.hosts:
-                    hosts = hosts_file.hosts if hosts_file else manifest.layout.hosts
-                    key = read_key(hosts_file.key_file if hosts_file else Path(manifest.key_file))
-                    provisioning.hold_daemons(resources, hosts, key)
-                manifest = renew_epoch(directory, manifest, hosts_file, force=force)
+                    next_hosts = provisioning.hold_recorded_daemons(resources, directory, manifest)
+                manifest = renew_epoch(directory, manifest, next_hosts, force=force)
                 if manifest.layout.is_forced:
                     self.on_warning(
                         f"{self.run_directory}: `resume --force` has continued the run, so bundles "
@@ -255,6 +256,11 @@ class Launcher:
             are_stores_unneeded = self._audit_run(directory)
         if are_stores_unneeded and monitor is not None:
             monitor.deployment.remove_run()
+            if lost_hosts := manifest.layout.lost_hosts:
+                layout = msgspec.structs.replace(manifest.layout, hosts=lost_hosts)
+                key = read_key(Path(manifest.key_file))
+                with contextlib.closing(Deployment.connect(layout, key)) as deployment:
+                    deployment.remove_run()
 
     def _deploy_run(
         self, directory: Path, renew_manifest: Callable[[Path, Manifest], Manifest]
@@ -268,10 +274,11 @@ class Launcher:
             try:
                 manifest = renew_manifest(directory, manifest) if is_deployable else manifest
             except InputError as error:
-                if not self._stop_requested.is_set():
+                is_live = isinstance(error, provisioning.SilentHostsError)
+                if not (is_live or self._stop_requested.is_set()):
                     raise
                 self.on_warning(restore_paths(str(error), self.run_directory))
-                is_deployable = False  # a stop still reaches the hosts that answer
+                is_deployable = False  # the monitor still reaches the hosts that answer
                 manifest = self._read_manifest()
             if damage and is_deployable:
                 self.on_warning(f"{damage}; collecting the results again")

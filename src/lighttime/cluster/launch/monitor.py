@@ -9,7 +9,6 @@ from threading import Event
 from typing import Final
 
 from lighttime.client.endpoints import ACKNOWLEDGED_DIRECTORY_NAME, UNKNOWN_MARKER_NAME
-from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import Host, HostStatus
@@ -37,6 +36,7 @@ from lighttime.cluster.manifest import (
     record_run_failure,
     update_manifest,
 )
+from lighttime.cluster.placement.failover import is_failover_expected
 from lighttime.cluster.placement.layout import Layout
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
@@ -67,10 +67,8 @@ class MissingHostsError(RunError):
 
 def _get_stop_timeout(layout: Layout, statuses: list[HostStatus]) -> float:
     """Return how long a stop waits for missing hosts, which includes a failover that can begin."""
-    names = {layout.directory.get_voter_name(), *(status.host_name for status in statuses)}
-    timeout = STOP_TIMEOUT_S + layout.failover_timeout / SECOND
-    can_fail_over = EpochRecord(layout).has_majority(names) and timeout < CLOSE_TIMEOUT_S
-    return timeout if can_fail_over else STOP_TIMEOUT_S
+    is_expected = is_failover_expected(layout, statuses)
+    return STOP_TIMEOUT_S + (layout.failover_timeout / SECOND if is_expected else 0)
 
 
 def _are_nodes_closed(nodes: list[NodeStatus]) -> bool:
@@ -123,7 +121,7 @@ class Monitor:
     def _run_failover(self) -> Iterator[None]:
         """Only a launcher can cast the run directory's vote."""
         with open_run(self._run_directory, self._run_id) as (directory, manifest):
-            if manifest.layout.hosts and not manifest.closed_nodes:
+            if manifest.key_file and not manifest.closed_nodes:
                 key = read_key(Path(manifest.key_file))
                 self._failover = Failover(DirectorySite(directory), key)
             try:
@@ -333,8 +331,8 @@ class Monitor:
         return self._poll_nodes() == nodes
 
     def _tolerate_idle_host(self, index: int) -> contextlib.AbstractContextManager[None]:
-        """A host without replicas has only logs, so the results do not wait for it."""
-        is_idle = index not in self.deployment.layout.list_replica_hosts()
+        """A host without essential replicas has only logs, so the results do not wait for it."""
+        is_idle = index not in self.deployment.layout.list_essential_hosts()
         return contextlib.suppress(OSError, RunError) if is_idle else contextlib.nullcontext()
 
     def _transfer_results(self, directory: Path) -> None:

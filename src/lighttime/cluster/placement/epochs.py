@@ -17,6 +17,7 @@ class HostInventory(msgspec.Struct, frozen=True):
     stores: dict[int, int] = {}
     mirrors: dict[int, int] = {}
     confirmed_epoch: int = NO_EPOCH  # of its newest replica that has a commit under the clock
+    is_continuous: bool = False  # its daemon has not restarted since it received `epoch`
 
 
 def check_host_names(layout: Layout, hosts: list[HostEntry], disk_names: list[str]) -> None:
@@ -123,12 +124,12 @@ def _check_omitted_hosts(layout: Layout, hosts: list[HostEntry], node: int) -> N
     omitted = " and ".join(sorted(names - {host.name for host in hosts if not host.voter_only}))
     if omitted and not layout.mirror_hosts:
         raise InputError(
-            f"the hosts file omits {omitted}, whose nodes cannot move because the run has no "
+            f"the next epoch omits {omitted}, whose nodes cannot move because the run has no "
             "mirrors"
         )
     if omitted:
         raise InputError(
-            f"the hosts file omits {omitted}, and no other host has a complete, current copy of "
+            f"the next epoch omits {omitted}, and no other host has a complete, current copy of "
             f"the store of node {layout.node_names[node]}; keep a host that has one until the run "
             "is in the state `running` again"
         )

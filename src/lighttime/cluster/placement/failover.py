@@ -1,15 +1,21 @@
 """Decides from the hosts' heartbeats whether a run needs another epoch, without I/O."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from typing import Final
 
 import msgspec
 from msgspec.structs import replace
 
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.host import HostStatus
+from lighttime.cluster.placement.epochs import HostInventory, lacks_current_replica
 from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
+from lighttime.plan.constants import SECOND
+from lighttime.plan.errors import InputError
+
+MAX_AWAITED_TIMEOUT: Final = 60 * SECOND  # `stop` and `resume` do not wait for a later failover
 
 
 class Heartbeat(msgspec.Struct, frozen=True):
@@ -18,20 +24,25 @@ class Heartbeat(msgspec.Struct, frozen=True):
     known_epoch: int = -1  # the latest that it knows to be chosen
     active_epoch_id: str = ""  # of the epoch whose nodes it runs
     is_proposing: bool = False
+    awaited_names: frozenset[str] = frozenset()  # the clock, a commit or a recovery waits for them
     silent_names: frozenset[str] = frozenset()  # no answer for `failover_timeout`
     steady_names: frozenset[str] = frozenset()  # every answer for `failover_timeout`
 
 
-def list_needed_hosts(layout: Layout) -> set[str]:
+def list_awaited_hosts(heartbeats: Mapping[str, Heartbeat]) -> set[str]:
+    return {name for heartbeat in heartbeats.values() for name in heartbeat.awaited_names}
+
+
+def _list_needed_hosts(layout: Layout, awaited_names: Collection[str]) -> set[str]:
     """Return the names of the hosts without which some node cannot advance."""
-    indexes = {*layout.list_replica_hosts(), *list_recording_witnesses(layout)}
-    return set(map(layout.get_host_name, indexes))
+    indexes = {*layout.list_essential_hosts(), *list_recording_witnesses(layout)}
+    return {h.name for i, h in enumerate(layout.hosts) if i in indexes or h.name in awaited_names}
 
 
 def _find_disconnected_hosts(layout: Layout, heartbeats: Mapping[str, Heartbeat]) -> set[str]:
     """Return few hosts without which all others reach each other, in both directions."""
     names = [host.name for host in layout.hosts]
-    needed_names = list_needed_hosts(layout)
+    needed_names = _list_needed_hosts(layout, ())
     node_counts = Counter(map(layout.get_host_name, layout.node_hosts))
     links = {
         frozenset((name, other))
@@ -85,10 +96,43 @@ def describe_minority(layout: Layout, voter_names: set[str]) -> str:
     )
 
 
-def needs_other_hosts(layout: Layout, hosts: list[HostEntry]) -> bool:
-    """A silent host that no node needs stays a voter, because a new epoch restarts all nodes."""
-    names = {host.name for host in hosts}
-    return not list_needed_hosts(layout) <= names <= {host.name for host in layout.hosts}
+def needs_other_hosts(
+    layout: Layout, hosts: list[HostEntry], awaited_names: Collection[str] = ()
+) -> bool:
+    """A new epoch restarts all nodes, so a silent host that no node needs stays a voter.
+
+    It does not if one more loss would end the majority, which a new epoch of `hosts` would survive.
+    """
+    names, record = {host.name for host in hosts}, EpochRecord(layout)
+    voter_names = {*names, layout.directory.get_voter_name()}
+    is_fragile = len(hosts) > 2 and not record.has_majority(voter_names - {hosts[0].name})
+    needed_names = _list_needed_hosts(layout, awaited_names)
+    return is_fragile or not needed_names <= names <= {host.name for host in layout.hosts}
+
+
+def is_failover_expected(layout: Layout, statuses: list[HostStatus]) -> bool:
+    """Return whether the hosts that answer, with a launcher, can fail over soon enough to await."""
+    names = {layout.directory.get_voter_name(), *(status.host_name for status in statuses)}
+    return layout.failover_timeout <= MAX_AWAITED_TIMEOUT and EpochRecord(layout).has_majority(
+        names
+    )
+
+
+def can_attach_launcher(layout: Layout, statuses: list[HostStatus]) -> bool:
+    """Return whether the run continues without an operator, although some hosts do not answer."""
+    answers = [status for status in statuses if not status.connection_error]
+    names = {status.host_name for status in answers}
+    is_live = all(
+        status.epoch == layout.epoch
+        and (status.is_active or status.is_standby)
+        and not status.failure
+        for status in answers
+    )
+    is_redundant = _list_needed_hosts(layout, ()) <= names and all(
+        status.has_supervisor and (layout.speed is None or status.elapsed_time is not None)
+        for status in answers
+    )
+    return is_live and (is_redundant or is_failover_expected(layout, statuses))
 
 
 def limit_added_hosts(
@@ -107,7 +151,12 @@ def limit_added_hosts(
     return sorted(hosts, key=lambda host: host.voter_only)
 
 
-def is_failover_due(layout: Layout, hosts: list[HostEntry], statuses: list[HostStatus]) -> bool:
+def is_failover_due(
+    layout: Layout,
+    hosts: list[HostEntry],
+    statuses: list[HostStatus],
+    awaited_names: Collection[str] = (),
+) -> bool:
     """Return whether `hosts`, which have `statuses`, may and must begin a new epoch.
 
     They may not if the run has failed, or a launcher has ended its processes.
@@ -116,7 +165,15 @@ def is_failover_due(layout: Layout, hosts: list[HostEntry], statuses: list[HostS
     if any(status.failure or not (status.is_active or status.is_standby) for status in current):
         return False
     active_count = sum(status.is_active for status in current)
-    return needs_other_hosts(layout, hosts) or active_count < len(hosts)
+    return needs_other_hosts(layout, hosts, awaited_names) or active_count < len(hosts)
+
+
+def check_replicas(layout: Layout, inventories: list[HostInventory], required_epoch: int) -> None:
+    """Unlike `resume`, a failover waits for a missing store, because its disk may yet return."""
+    if lacks_current_replica(layout, inventories, required_epoch):
+        raise InputError(
+            "no connected host has a current copy of every store; restore a host or its disk"
+        )
 
 
 def identify_failover(layout: Layout, next_layout: Layout, epoch_id: str) -> Layout:

@@ -1,6 +1,7 @@
 """Executes the requests that a host daemon receives from authenticated launchers."""
 
 import contextlib
+import os
 import select
 import shutil
 import signal
@@ -31,6 +32,7 @@ from lighttime.cluster.remote.voting_host import VotingHost
 from lighttime.cluster.remote.worker import EXIT_REFUSED, EXPORT_LOCK_NAME, check_stores_exist
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config_files import load_run_config
+from lighttime.store.file_io import has_payload_space
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
@@ -39,6 +41,14 @@ _REQUEST_DECODER: Final = msgspec.msgpack.Decoder(messages.AnyRequest)
 
 def _refuse_release(release: str) -> None:
     raise RunError(messages.describe_mixed_releases(messages.get_release(), release))
+
+
+def _has_disk_space(directory: Path) -> bool:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        return has_payload_space(descriptor, 0, is_accepted=False)
+    finally:
+        os.close(descriptor)
 
 
 class _Session:
@@ -132,7 +142,11 @@ class RequestServer:
                 if session.send_result(lambda: self._get_run(run_id).state.run_id):
                     directory = self._get_run(run_id).state.input_directory
                     messages.send_files(session.connection, directory, directory.iterdir())
-            case messages.CollectResults(run_id) | messages.CollectHeldBundles(run_id):
+            case (
+                messages.CollectResults(run_id)
+                | messages.CollectOpenLedgers(run_id)
+                | messages.CollectHeldBundles(run_id)
+            ):
                 paths: list[Path] = []
                 if session.send_result(lambda: paths.extend(self._export_files(session, request))):
                     directory = self._get_run(run_id).state.directory
@@ -152,8 +166,9 @@ class RequestServer:
             case messages.AskVoter(run_id, voter_request):
                 host = self._registry.find_run(run_id)
                 return None if host is None else host.ask_voter(voter_request)
-            case messages.ProbeHosts(_, hosts):
-                return probe_daemons(hosts, self._registry.key) if hosts else {}
+            case messages.CheckRejoin(_, hosts):
+                is_connected = not (hosts and probe_daemons(hosts, self._registry.key))
+                return is_connected and _has_disk_space(self._registry.directory)
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
@@ -215,6 +230,8 @@ class RequestServer:
             check_stores_exist(state)
             if isinstance(request, messages.CollectHeldBundles):
                 return list_held_files(state, request.nodes)
+            if isinstance(request, messages.CollectOpenLedgers):
+                return list(state.ledger_directory.glob("*.parquet"))
             return retry_on_full_disk(state.directory, partial(list_result_files, state))
 
     def _claim_mailboxes(self, host: LocalHost, collector_id: str) -> bool:

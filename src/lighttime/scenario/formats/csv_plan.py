@@ -43,10 +43,10 @@ _CCSDS_LETTERS: Final = re.sub(r"[\W_]", "", "".join(CCSDS_HEADER[:7]))
 _NODE_SUFFIX: Final = "(node|object)?(label|name|id)?"
 _DELAY_TITLE: Final = "((oneway|propagation)?(delay|lighttime)|owlt|latency)"
 _RANGE_TITLE: Final = "((slant)?range|distance)"
-# The title of the quantity {0} at a contact's start, and at its end.
-_AT_START: Final = "(start|aos|initial)?{0}|{0}(at)?(start|aos)"
-_AT_END: Final = "(end|stop|los|final){0}|{0}(at)?(end|stop|los)"
-_FIELDS: Final = {
+# The title of the quantity {0} at a contact's start, and at its end. An "AOS delay" is a lateness.
+_AT_START: Final = "(start|aos(?!delay)|initial)?{0}|{0}(at)?(start|aos)"
+_AT_END: Final = "(end|stop|los(?!delay)|final){0}|{0}(at)?(end|stop|los)"
+CONTACT_FIELDS: Final = {
     "source": Field(rf"(source|src|from|sender|transmitter|tx){_NODE_SUFFIX}", "label"),
     "destination": Field(rf"(destination|dest|dst|to|receiver|rx|target){_NODE_SUFFIX}", "label"),
     "start": Field(r"(contact)?(start|begin|aos)(time)?", "time"),
@@ -77,7 +77,7 @@ def _has_ccsds_titles(header: Header) -> bool:
 
 def _find_mapped_header(path: str, text: str, options: PlanOptions) -> Header:
     """Return the complete header, with the titles of `options.columns` if the file has them."""
-    fields = _FIELDS | (_TWO_WAY_FIELDS if options.two_way else {})
+    fields = CONTACT_FIELDS | (_TWO_WAY_FIELDS if options.two_way else {})
     if options.columns:
         mapped = MappedFields(options.columns, fields)
         header = find_header(path, text, mapped.fields, 4) or find_header(
@@ -104,7 +104,7 @@ def _find_contact_header(path: str, text: str, fields: dict[str, Field]) -> Head
     header = find_header(path, text, fields, min_title_count=4)
     if header is None:
         if re.match(r"([^,\n]+,){2}( *-?[\d.]+ *,){4}[^,\n]+(,[^,\n]*)?(\n|$)", text):
-            return build_header(path, 0, ",", list(CCSDS_HEADER), _FIELDS)
+            return build_header(path, 0, ",", list(CCSDS_HEADER), CONTACT_FIELDS)
         header = find_header(path, text, fields, min_title_count=2)
     if header is None:
         raise InputError(
@@ -119,7 +119,7 @@ def _find_contact_header(path: str, text: str, fields: dict[str, Field]) -> Head
     if not any(titles[7:]):
         titles = [*titles[:7], CCSDS_HEADER[7], *titles[8:]]
         header = replace(
-            build_header(path, header.line, header.separator, titles, _FIELDS),
+            build_header(path, header.line, header.separator, titles, CONTACT_FIELDS),
             zone_statement=header.zone_statement,
             reference_statements=header.reference_statements,
         )
