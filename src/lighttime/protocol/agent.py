@@ -167,7 +167,7 @@ class Agent:
     def load_priority_changes(self, changes: list[PriorityChange]) -> None:
         """Route the submissions of `changes` at their new priorities, once they wait."""
         if changes:
-            self.custodian.priority_changes = PriorityTable(changes)
+            self.context.priority_changes = PriorityTable(changes)
             self.forwarder.submit_reprioritized()
 
     def list_slices(self) -> list[BacklogSlice]:

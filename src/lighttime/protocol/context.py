@@ -5,6 +5,7 @@ from mypy_extensions import i64
 
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.model import Plan
+from lighttime.plan.priority_changes import PriorityTable
 from lighttime.plan.settings import Settings
 from lighttime.protocol.bp.payload_port import PayloadPort
 from lighttime.protocol.ltp.events import Event
@@ -33,6 +34,7 @@ class Context(Scheduler):
         self.ledger = ledger
         self.payloads = payloads
         self.block_growth_divisor = 0  # see BLOCK_GROWTH_TABLE; with 0, blocks do not grow
+        self.priority_changes: PriorityTable | None = None
         self.due_peers = vec[i64]()  # the neighbors whose links need service
         self._first_event: Event | None = None
         self._last_event: Event | None = None

@@ -9,7 +9,6 @@ from lighttime.ledger.schema import CLIENT_STREAM, FLOW_STREAM, MERGE, STORE, ST
 from lighttime.plan.constants import MINUTE, PRIORITY_NAMES, SECOND, UNLIMITED
 from lighttime.plan.fragments import choose_fragment_size, compute_charge, get_base_bundle_size
 from lighttime.plan.model import IntArray
-from lighttime.plan.priority_changes import PriorityTable
 from lighttime.protocol.bp.block import Entry
 from lighttime.protocol.bp.encoder import BundleEncoder
 from lighttime.protocol.bp.header import Header, copy_header, pack_header, unpack_header
@@ -43,7 +42,6 @@ class Custodian:
         self.encoder = BundleEncoder(context.plan, context.node)
         self.holdings: dict[bytes, Holding] = {}  # by packed header
         self.fragment_limits: IntArray | None = None  # by flow, after a plan update
-        self.priority_changes: PriorityTable | None = None
         node = context.plan.nodes[context.node]
         is_relay = node.transit and len(context.plan.get_neighbors(context.node)) > 1
         self.budget = StorageBudget(node.bundle_capacity, 0, is_relay)
@@ -99,7 +97,7 @@ class Custodian:
 
     def select_copies(self, holding: Holding, first: int, end: int) -> list[BundleRange]:
         """Return the stored ranges of the bundles `first:end` of `holding`, at any priority."""
-        changes = self.priority_changes
+        changes = self.context.priority_changes
         if changes is None or holding.stream not in changes.streams:
             return holding.select_ranges(first, end)
         ranges: list[BundleRange] = []
@@ -110,7 +108,7 @@ class Custodian:
 
     def split_by_priority(self, bundle_range: BundleRange) -> list[tuple[BundleRange, int]]:
         """Return the parts of `bundle_range`, each with its priority after `priority_changes`."""
-        holding, changes = bundle_range.holding, self.priority_changes
+        holding, changes = bundle_range.holding, self.context.priority_changes
         parts: list[tuple[BundleRange, int]] = []
         while changes is not None:
             sequence = bundle_range.get_sequence()

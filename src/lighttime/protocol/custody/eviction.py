@@ -48,8 +48,9 @@ EVICTION_ROUND_TRIPS: Final = 3  # for the claim, the evicted bundles and the cl
 
 def get_precedence(holding: Holding, sequence: int) -> Precedence:
     created = holding.header.origin + sequence * holding.interval
+    priority = holding.find_current_priority(sequence)
     stream, sequence = holding.get_first_part(sequence)
-    return -holding.priority, created, stream, sequence
+    return -priority, created, stream, sequence
 
 
 def _get_range_precedence(bundle_range: BundleRange) -> Precedence:

@@ -363,6 +363,13 @@ class Holding(Timer):
         """Return the sequence number of the submission that bundle `number` belongs to."""
         return get_sequence(self.header, number) if self.is_series else number
 
+    def find_current_priority(self, number: int) -> int:
+        """Return the priority of a submission, which all its copies get once they are routed."""
+        changes = self._context.priority_changes
+        if changes is None:
+            return self.priority
+        return changes.find_priority(self.stream, self.get_sequence(number), self.priority)[0]
+
     def get_first_part(self, number: int) -> tuple[int, int]:
         """Return the stream and sequence that stand for all parts of a submission in a backlog."""
         sequence = self.get_sequence(number)

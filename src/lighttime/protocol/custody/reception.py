@@ -123,7 +123,7 @@ class BlockReception:
 
     def _take_custody(self, part: BlockPart, first: int, end: int) -> None:
         custodian = self._services.custodian
-        is_changed = custodian.priority_changes is not None
+        is_changed = custodian.context.priority_changes is not None
         if first < end and (is_changed or part.holding.has_bundles(first, end)):
             stored = custodian.select_copies(part.holding, first, end)
             # Routing or delivery may split or release a range, so the bounds are read first.

@@ -125,13 +125,13 @@ class Forwarder:
                 else:  # its eviction has failed
                     record_queueing(bundle_range, -1, 0, HELD_NO_ROUTE)
                     self._delivery.receive_range(bundle_range)
-            if self._custodian.priority_changes is not None:
+            if self.context.priority_changes is not None:
                 outbound = self._change_priorities(outbound)
             self._route_ranges(outbound, reason)
 
     def submit_reprioritized(self) -> None:
         """Add the waiting ranges whose priority has changed to the work list."""
-        custodian, changes = self._custodian, self._custodian.priority_changes
+        custodian, changes = self._custodian, self.context.priority_changes
         ranges: list[BundleRange] = []
         for holding in custodian.holdings.values():
             if changes is not None and holding.stream in changes.streams:
