@@ -88,8 +88,11 @@ table has the share of sets in which every stated interval covers: the mean over
 | The range of all options' values; likewise (chosen) | 99.7%, 97% | 100%, 99% | 99.5%, 88% | 98%, 66% |
 | The largest value; no interval if no option varies | 99.7%, 97% | 100%, 100% | 100%, 100% | 100%, 100% |
 
-The last makes every latency uncertain by 16% at 20 samples. HELDOUT The ranking keeps the first rule: it claims only a sign,
-and ranked no costs wrongly in any of these sets, while the chosen interval never excludes 0 with 5 samples.
+The last makes every latency uncertain by 16% at 20 samples. On 38 further plans, the chosen rule covered the costs in
+98% of the sets of 5 and of 20, and the first rule in 50% and 72%. One plan had 51%, and three were below 95% at 20 samples.
+
+The ranking keeps the first rule, because the chosen interval never excludes 0 with 5 samples. It ranked no costs wrongly on the
+first 19 plans. On the other 38 it did in 2.3% of the sets of 5 and 1.3% of those of 20, nearly all from one plan.
 
 ## Logs, chained commands and large tables
 
