@@ -128,3 +128,14 @@ def test_least_recently_used_entry_is_evicted_unless_it_is_open(tmp_path, monkey
         monkeypatch.setattr(shared_files, "_MAX_DISK_SHARE", 0)
         with files.open_entry("new"):
             assert used.exists() and not closed.exists()
+
+
+def test_directory_of_a_killed_command_is_removed_and_that_of_a_live_one_kept(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    (stale := tmp_path / "lighttime-pasts-killed").mkdir()
+    (stale / "users").touch()
+    with shared_files.create_shared_directory() as live, shared_files.create_shared_directory():
+        assert live.exists() and not stale.exists()
+    assert not [*tmp_path.iterdir()]

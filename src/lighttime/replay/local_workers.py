@@ -16,8 +16,6 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from multiprocessing.connection import Connection
-from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Any, Final, NamedTuple
 
 from msgspec import structs
@@ -25,6 +23,7 @@ from msgspec import structs
 from lighttime.plan import stall_detector
 from lighttime.replay.forkserver_client import FORK_SERVER
 from lighttime.replay.samples import SampleModel
+from lighttime.replay.shared_files import create_shared_directory
 from lighttime.replay.simulation import ReplayLimits, TrialResult
 from lighttime.replay.worker import Trial
 
@@ -77,7 +76,8 @@ class LocalWorkers:
 
     def __init__(self, model: SampleModel, worker_count: int) -> None:
         self._model = model
-        self._directory = TemporaryDirectory(prefix="lighttime-", ignore_cleanup_errors=True)
+        self._resources = contextlib.ExitStack()
+        self._directory = self._resources.enter_context(create_shared_directory())
         self._threads = ThreadPoolExecutor(worker_count)
         self._idle_workers: list[_Worker] = []
         self._jobs: dict[Future[TrialResult], _Job] = {}
@@ -101,7 +101,7 @@ class LocalWorkers:
             self.kill_trial(future)
         self._threads.shutdown()
         self._close_idle_workers()
-        self._directory.cleanup()
+        self._resources.close()
 
     def _close_idle_workers(self) -> None:
         with contextlib.suppress(IndexError):
@@ -115,7 +115,7 @@ class LocalWorkers:
             worker = self._idle_workers.pop()
         except IndexError:
             worker = _start_worker(job.cancel_event)
-            messages = [sys.path, (self._model, Path(self._directory.name))]
+            messages = [sys.path, (self._model, self._directory)]
         try:
             for message in messages:
                 worker.connection.send(message)

@@ -5,6 +5,7 @@ import fcntl
 import os
 import pickle
 import shutil
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import replace
@@ -17,12 +18,36 @@ from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.solvers.tables import build_routing_tables
 
+_DIRECTORY_PREFIX: Final = "lighttime-pasts-"
+_USERS_NAME: Final = "users"  # each process that uses its directory has a shared lock on it
 _POLL_SECONDS: Final = 0.005  # a blocked worker would count as stalled
 _MAX_DISK_SHARE: Final = 0.1  # of the space that the entries and the free space have together
 
 
 def _measure_files(directory: Path) -> int:
     return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+
+
+def _remove_if_unused(directory: Path) -> bool:
+    with contextlib.suppress(OSError), (directory / _USERS_NAME).open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        shutil.rmtree(directory)
+        return True
+    return False
+
+
+@contextlib.contextmanager
+def create_shared_directory() -> Iterator[Path]:
+    """Yield a private temporary directory, and remove those that killed commands have left."""
+    for directory in Path(tempfile.gettempdir()).glob(f"{_DIRECTORY_PREFIX}*"):
+        _remove_if_unused(directory)
+    with (
+        tempfile.TemporaryDirectory("", _DIRECTORY_PREFIX, ignore_cleanup_errors=True) as name,
+        Path(name, "lock").open("wb") as file,
+    ):
+        fcntl.flock(file, fcntl.LOCK_SH)
+        Path(name, "lock").rename(Path(name, _USERS_NAME))
+        yield Path(name)
 
 
 class SharedFiles:
@@ -40,7 +65,7 @@ class SharedFiles:
             self._evict_entries()
         directory.mkdir(exist_ok=True)
         os.utime(directory)
-        with (directory / "users").open("ab") as file:
+        with (directory / _USERS_NAME).open("ab") as file:
             fcntl.flock(file, fcntl.LOCK_SH)
             yield directory
 
@@ -78,14 +103,10 @@ class SharedFiles:
     def _evict_entries(self) -> None:
         """Delete the least recently used entries that no process has open."""
         with contextlib.suppress(OSError):  # another process evicts too
-            entries = sorted(self._directory.iterdir(), key=lambda path: path.stat().st_mtime)
+            entries = sorted(self._directory.glob("*/"), key=lambda path: path.stat().st_mtime)
             sizes = [*map(_measure_files, entries)]
             limit = _MAX_DISK_SHARE * (sum(sizes) + shutil.disk_usage(self._directory).free)
             excess = sum(sizes) - limit
             for directory, size in zip(entries, sizes, strict=True):
-                if excess <= 0:
-                    break
-                with contextlib.suppress(BlockingIOError), (directory / "users").open("ab") as file:
-                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    shutil.rmtree(directory)
+                if excess > 0 and _remove_if_unused(directory):
                     excess -= size
