@@ -23,6 +23,7 @@ from setuptools.command.build_ext import build_ext
 
 PACKAGE = Path("src/lighttime")
 COMPILED_PATTERNS = [
+    "plan/buffers.py",
     "plan/constants.py",
     "plan/cursor.py",
     "ledger/schema.py",

@@ -17,9 +17,9 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
     ]
     spans = [neighbor.span for neighbor in agent.neighbors.values()]
     imports = {
-        (span.peer, number): session
+        (span.peer, session.session): session
         for span in spans
-        for number, session in span.imports.sessions.items()
+        for session in span.imports.sessions.list_sessions()
         if not session.is_delivered
     }
     stored_size = sum(bundle_range.get_charge() for bundle_range in ranges)
@@ -34,7 +34,8 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
     imports |= {(span.peer, number): None for span in spans for number in span.imports.buffered}
     if any(spool.is_imported and key not in imports for key, spool in payloads._spools.items()):
         yield "spool without an import session"
-    if payloads._outbound.keys() - {session for span in spans for session in span.exports.sessions}:
+    exports = [export for span in spans for export in span.exports.sessions.list_sessions()]
+    if payloads._outbound.keys() - {export.session for export in exports}:
         yield "pinned payloads without an export session"
 
     references = Counter()
@@ -73,8 +74,8 @@ def find_residual_state(node: EmulatedNode) -> Iterator[str]:
     for neighbor in node.agent.neighbors.values():
         span = neighbor.span
         resources += [
-            ("export sessions", span.exports.sessions or any(span.session_counts)),
-            ("import sessions", span.imports.sessions),
+            ("export sessions", span.exports.sessions.count or any(span.session_counts)),
+            ("import sessions", span.imports.sessions.count),
             ("reservations", neighbor._advertiser.reserved_size),
             ("buffered segments", span.imports.buffered),
             ("export cancellations", span.exports.cancellations.requests),

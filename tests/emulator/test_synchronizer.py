@@ -22,8 +22,8 @@ from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.ledger.columns import view_rows
 from lighttime.ledger.schema import FAILURE, LOST_AT_RECEIVER, REGENERATE, REPAIR, ROW_WIDTH
 from lighttime.plan.constants import BULK, CONTROL, SECOND
-from lighttime.protocol.range_vectors import create_range
 from lighttime.protocol.ltp.messages import Batch
+from lighttime.protocol.range_vectors import create_range
 from lighttime.store.memory import MemoryStore
 from tests.support.local_nodes import run_until_output, start_local_nodes
 from tests.support.scenarios import both_ways, make_flow, make_run_config

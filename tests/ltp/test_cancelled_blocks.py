@@ -10,7 +10,7 @@ def test_bundles_that_a_report_claimed_are_taken_when_the_sender_cancels():
     run_until(sender, 5)
     assert list(receiver.list_segments(REPORT)[0].claims) == [1000, 11_000]
     assert receiver.deliveries == []
-    (export,) = sender.span.exports.sessions.values()
+    (export,) = sender.span.exports.sessions.list_sessions()
     export.cancel_session(REASON_USER)
     run_until(sender, 10)
     assert [indexes for _, _, indexes in receiver.deliveries] == [[1, 5]]

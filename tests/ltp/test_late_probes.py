@@ -8,7 +8,7 @@ def test_checkpoint_of_a_delivered_and_acknowledged_block_is_answered():
     observer = sender.send_block(1, 5 * SEGMENT_SIZE)
     run_until(sender, 100)
     assert observer.result == "completed"
-    assert not receiver.span.imports.sessions
+    assert not receiver.span.imports.sessions.count
     report_count = len(receiver.list_segments(REPORT))
     checkpoint = next(filter(has_type(CHECKPOINT_END_OF_BLOCK), sender.sent))
     receiver.receive_batch(0, receiver.context.now, checkpoint)

@@ -19,7 +19,7 @@ from tests.support.spans import connect_engines, has_offset, has_type, run_until
 def assert_no_state(*engines):
     for engine in engines:
         exports, imports = engine.span.exports, engine.span.imports
-        assert (exports.sessions, imports.sessions, imports.buffered) == ({}, {}, {})
+        assert (exports.sessions.count, imports.sessions.count, imports.buffered) == (0, 0, {})
         assert (exports.cancellations.requests, imports.cancellations.requests) == ({}, {})
         assert engine.reserved_size == 0
 

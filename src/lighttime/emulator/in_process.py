@@ -17,6 +17,7 @@ from lighttime.scenario.timeline import Timeline
 from lighttime.store.memory import MemoryStore
 
 _MIN_HUGE_HEAP_NODE_COUNT: Final = 200  # the state of fewer nodes gains nothing from huge pages
+_MAX_BUFFERED_ROWS: Final = 512  # a commit to memory is cheap, and each node keeps its buffer
 _HEAP_CHECK_INTERVAL: Final = 10_000  # events
 
 
@@ -120,7 +121,8 @@ class LocalDriver:
                 assert not isinstance(data, list), "only node processes send file ranges"
                 self._send_frame(node.index, peer, frame, data)
             node.outbox = []
-        if committer.is_write_due():
+        is_full = not self._syncs_frames and committer.count_buffered_rows() > _MAX_BUFFERED_ROWS
+        if is_full or committer.is_write_due():
             committer.write_commit(node.now, not self._syncs_frames)
 
     def _send_frame(self, sender: int, peer: int, frame: Frame, data: memoryview | None) -> None:
@@ -186,8 +188,9 @@ class Simulation(LocalDriver):
 
     def _send_frame(self, sender: int, peer: int, frame: Frame, data: memoryview | None) -> None:
         self._frame_count += 1
-        self.nodes[peer].receive_frame(sender, frame, data, self._frame_count)
-        self.schedule_node(peer, frame.time)
+        node = self.nodes[peer]
+        node.receive_frame(sender, frame, data, self._frame_count)
+        self.schedule_node(peer, node.get_next_time())
 
 
 def run_in_process(run_config: RunConfig) -> list[bytes]:

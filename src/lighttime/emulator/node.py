@@ -414,7 +414,7 @@ class EmulatedNode(ChannelOutput):
             self._traffic.submit_due(time)
 
     def _run_passive_frames(self, end: int) -> None:
-        """Process those before `end`, each at its own time. Those at `end` join the other frames."""
+        """Process those before `end` at their own times, and move those at `end` to `_inbox`."""
         inbox = self._passive_inbox
         while (time := inbox.get_next_deadline()) < end:
             self._set_clock(time)

@@ -1,9 +1,6 @@
 """In-memory buffer of a node's event records."""
 
-from typing import Final
-
 from librt.strings import BytesWriter, write_i64_le
-from mypy_extensions import i64
 
 from lighttime.ledger.schema import (
     ACCEPT,
@@ -30,8 +27,7 @@ from lighttime.ledger.schema import (
     TIMEOUT,
     TRANSMIT,
 )
-
-_MAX_REUSED_SIZE: Final = 1 << 20  # a larger buffer is freed when its rows are taken
+from lighttime.plan.buffers import reset_buffer, split_buffer
 
 
 class LedgerWriter:
@@ -85,17 +81,9 @@ class LedgerWriter:
 
     def take_rows(self, row_count: int) -> bytes:
         """Remove and return the oldest `row_count` records."""
-        buffer, remainder = self._buffer, BytesWriter()
-        size: i64 = row_count * ROW_BYTES
-        for index in range(size, len(buffer)):  # `getvalue` would copy all rows once more
-            remainder.append(buffer[index])
-        buffer.truncate(size)
-        rows = buffer.getvalue()
-        if size > _MAX_REUSED_SIZE:
-            self._buffer = remainder
-        else:
-            buffer.truncate(0)
-            buffer.write(remainder.getvalue())
+        later_rows = split_buffer(self._buffer, row_count * ROW_BYTES)
+        rows = self._buffer.getvalue()
+        self._buffer = reset_buffer(self._buffer, later_rows)
         self.row_count -= row_count
         return rows
 

@@ -26,10 +26,14 @@ def compute_airtime(size: int, rate: int) -> int:
 
 def compute_volume(duration: int, rate: int) -> int:
     """Return the whole bytes that fit in `duration` nanoseconds at `rate` bit/s."""
+    native_duration: i64 = duration
+    byte_times, remainder = native_duration // _BYTE_TIME, native_duration % _BYTE_TIME
     if rate < _MAX_NATIVE_FACTOR:
-        native_duration: i64 = duration
-        whole_volume = native_duration // _BYTE_TIME * rate
-        return whole_volume + native_duration % _BYTE_TIME * rate // _BYTE_TIME
+        return byte_times * rate + remainder * rate // _BYTE_TIME
+    if rate < _MAX_NATIVE_FACTOR << 16 and 0 <= byte_times < 1 << 16:
+        high_product = remainder * (rate >> 16)  # a long multiplication, with 16 low bits
+        low_product = (high_product % _BYTE_TIME << 16) + remainder * (rate & 0xFFFF)
+        return byte_times * rate + (high_product // _BYTE_TIME << 16) + low_product // _BYTE_TIME
     return duration * rate // _BYTE_TIME
 
 

@@ -150,9 +150,9 @@ class Neighbor:
     def receive_signal(self, signal: SignalBundle) -> None:
         """Process a signal from this neighbor, whichever route it took."""
         refusal_count = self.back_pressure.refusal_count
-        session_count = len(self.span.exports.sessions)
+        session_count = self.span.exports.sessions.count
         has_accepted = self.transfers.receive_signal(signal)
-        if len(self.span.exports.sessions) < session_count:
+        if self.span.exports.sessions.count < session_count:
             self._interruptions.handle_session_end()
         if signal.created >= self._status_time:
             self._status_time = signal.created

@@ -190,12 +190,14 @@ class Shard(LocalDriver):
         owner = self._owners[peer]
         if owner == self._index:
             self._frame_count += 1
-            self.nodes[self._positions[peer]].receive_frame(sender, frame, data, self._frame_count)
-        else:
-            if (writer := self._writers.get(owner)) is None:
-                writer = self._writers[owner] = BytesWriter()
-            write_frame(writer, frame)
-            write_payload(writer, data)
+            node = self.nodes[self._positions[peer]]
+            node.receive_frame(sender, frame, data, self._frame_count)
+            self._times[peer] = node.get_next_time()
+            return
+        if (writer := self._writers.get(owner)) is None:
+            writer = self._writers[owner] = BytesWriter()
+        write_frame(writer, frame)
+        write_payload(writer, data)
         time: int = self._times[peer]
         if frame.time < time:
             self._times[peer] = frame.time

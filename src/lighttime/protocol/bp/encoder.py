@@ -108,6 +108,17 @@ def _measure_block(block_type: int, data_size: int) -> int:
     return 4 + _measure_integer(block_type) + _measure_integer(data_size) + data_size
 
 
+def measure_custody_growth(old_number: int, new_number: int) -> int:
+    """Return how a bundle's size changes with the ipn node number of its transmitter."""
+    old_size = _measure_custody_block(BLOCK_CUSTODY, old_number)
+    return _measure_custody_block(BLOCK_CUSTODY, new_number) - old_size
+
+
+def _measure_custody_block(block_type: int, node_number: int) -> int:
+    """Its array has the custody and sequence identifiers, and an endpoint with service 0."""
+    return _measure_block(block_type, 6 + _LARGE_INTEGER_SIZE + _measure_integer(node_number))
+
+
 def _get_flags(header: Header) -> int:
     flags = FLAG_FRAGMENT if header.length < header.total_length else FLAG_DO_NOT_FRAGMENT
     return flags | (FLAG_REPORT_DELETION if header.subject is None else FLAG_ADMINISTRATIVE)
@@ -243,8 +254,7 @@ class BundleEncoder:
             custody_type = BLOCK_FRAGMENT_CUSTODY
             offset = get_offset(header, get_bundle_range(header, 0, 1)[0])
             size += _measure_integer(offset) + _measure_integer(header.total_length)
-        custody_size = 2 + _LARGE_INTEGER_SIZE + self._measure_endpoint(self._node, 0)
-        size += _measure_block(custody_type, custody_size)
+        size += _measure_custody_block(custody_type, self._plan.nodes[self._node].number)
         size += _measure_block(BLOCK_PRIORITY, 5 + _measure_integer(header.priority))
         size += _measure_block(BLOCK_CUSTODY_DEPTH, 4)
         if header.green_length:

@@ -402,7 +402,7 @@ class BackPressure:
 
     def _cancel_paused_blocks(self) -> None:
         """Free the reservations of the blocks that a waiting expedited bundle stops."""
-        for export in list(self._span.exports.sessions.values()):
+        for export in self._span.exports.sessions.list_sessions():
             if (
                 export.priority < EXPEDITED
                 and export.pending

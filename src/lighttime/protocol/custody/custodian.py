@@ -85,14 +85,18 @@ class Custodian:
             )
         return holding
 
-    def get_entry_holding(self, entry: Entry) -> Holding:
-        """Return the registered holding of a received `entry`."""
+    def get_entry_holding(self, entry: Entry, size_growth: int) -> Holding:
+        """Return the registered holding of a received `entry`.
+
+        The custody block names the transmitter, so its bundles grow by `size_growth` bytes here.
+        """
         packed_header: bytes = entry.packed_header
         holding = self.holdings.get(packed_header)
         if holding is None:
             header = unpack_header(packed_header)
-            # The custody block names the transmitter, so `entry.encoded_size` is for its hop only.
-            size = self.encoder.measure_bundle(header, NO_GAPS)
+            size = entry.encoded_size + size_growth
+            if header.green_length:  # `entry.encoded_size` includes the gaps
+                size = self.encoder.measure_bundle(header, NO_GAPS)
             holding = self._create_holding(header, packed_header, size)
             self._register_holding(holding)
         return holding

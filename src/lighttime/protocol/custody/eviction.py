@@ -134,7 +134,7 @@ class EvictionPeer:
     def cancel_interrupted_imports(self) -> None:
         """Free the reservations of the blocks that could continue only in a later contact."""
         if self.advertiser.reserved_size and not self.is_receivable():
-            for session in list(self.span.imports.sessions.values()):
+            for session in self.span.imports.sessions.list_sessions():
                 if session.reservation.size:
                     session.cancel_session(REASON_RETRY_LIMIT)
 

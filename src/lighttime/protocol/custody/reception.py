@@ -6,7 +6,7 @@ from mypy_extensions import i64, mypyc_attr
 from lighttime.ledger.schema import DECLINE, DUPLICATE, QUEUED_NEW, QUEUED_RETRY, STATE_UNCONFIRMED
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.bp.block import Block, Entry
-from lighttime.protocol.bp.encoder import get_trailer_size
+from lighttime.protocol.bp.encoder import get_trailer_size, measure_custody_growth
 from lighttime.protocol.custody.eviction import EvictionPeer
 from lighttime.protocol.custody.holdings import NO_GAPS, BundleRange, Holding
 from lighttime.protocol.custody.overtaking import is_overtaking, record_declined_session
@@ -99,6 +99,8 @@ class BlockReception:
     def _add_parts(self, indexes: vec[i64]) -> None:
         custodian, backlog = self._services.custodian, self._services.backlog
         custody_id: int = self._block.custody_id
+        span = self._sender.span
+        size_growth = measure_custody_growth(span.peer_engine, span.engine)
         bound = position = 0
         for entry_index, entry in enumerate(self._block.entries):
             if bound == len(indexes):
@@ -111,7 +113,7 @@ class BlockReception:
                 end = min(position + count, indexes[bound + 1]) + offset
                 if backlog is not None:
                     backlog.expand_entry(entry)
-                holding = custodian.get_entry_holding(entry)
+                holding = custodian.get_entry_holding(entry, size_growth)
                 self._parts.append(
                     BlockPart(holding, entry, entry_index, first, end, custody_id - offset)
                 )

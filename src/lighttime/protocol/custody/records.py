@@ -8,6 +8,7 @@ import msgspec
 from librt.strings import BytesWriter, read_i64_le, write_i64_le
 from mypy_extensions import i64, mypyc_attr
 
+from lighttime.plan.buffers import reset_buffer, split_buffer
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.bp.header import Header, pack_header, unpack_header
 
@@ -179,10 +180,8 @@ class RecordWriter:
         The node restarts at plan time `time`; `max_lag` is its largest lag in wall nanoseconds.
         The next hops have synced their copies of all bundles released up to `confirmed_time`.
         """
-        buffer, self._buffer = self._buffer, BytesWriter()
-        if size < len(buffer):
-            self._buffer.write(buffer.getvalue()[size:])
-            buffer.truncate(size)
+        buffer = self._buffer
+        later_records = split_buffer(buffer, size)
         encoded: bytes = _encode_values(values) if values else b""
         word_count = COMMIT_VALUES + 1 + _count_words(len(encoded)) + int(confirmed_time < NEVER)
         write_i64_le(buffer, COMMIT | word_count << KIND_BITS)
@@ -191,7 +190,9 @@ class RecordWriter:
         _write_string(buffer, encoded)
         if confirmed_time < NEVER:
             write_i64_le(buffer, confirmed_time)
-        return buffer.getvalue()
+        commit = buffer.getvalue()
+        self._buffer = reset_buffer(buffer, later_records)
+        return commit
 
     def _begin_record(
         self, kind: i64, word_count: i64, stream: i64, first: i64, count: i64

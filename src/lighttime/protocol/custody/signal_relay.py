@@ -72,7 +72,8 @@ class SignalExport(Timer):
 
     def fire(self) -> None:
         span = self._span
-        export = span.exports.sessions[self.session]
+        export = span.exports.sessions.find_session(self.session)
+        assert export is not None
         if export.needs_link() or span.prober.is_silent:
             next_hop = self._relay.find_next_hop(self._signal.destination)
             if next_hop >= 0 and next_hop != span.peer:

@@ -49,6 +49,7 @@ from lighttime.protocol.ltp.messages import (
 from lighttime.protocol.ltp.parameters import MAX_REPETITIONS
 from lighttime.protocol.ltp.retry import Request
 from lighttime.protocol.ltp.send_queue import DataSender
+from lighttime.protocol.ltp.session_map import SessionMap
 from lighttime.protocol.range_vectors import (
     NO_RANGES,
     count_members,
@@ -144,7 +145,7 @@ class ExportTable:
 
     def __init__(self, hop: Hop) -> None:
         self.hop = hop
-        self.sessions: dict[int, ExportSession] = {}
+        self.sessions: SessionMap[ExportSession] = SessionMap()
         self.counts = [0, 0, 0, 0]  # by priority
         self.cancellations = CancellationTable(hop, CANCEL_BY_SENDER)
         self.buffered_session = 0  # the latest whose block uses the peer's input buffer
@@ -156,7 +157,7 @@ class ExportTable:
 
     def handle_refusal(self, refused: ExportSession) -> None:
         """Give the key of `refused` to the earlier sessions, whose reservations may exclude it."""
-        for export in self.sessions.values():
+        for export in self.sessions.list_sessions():
             if (
                 export.session < refused.session
                 and export.priority == refused.priority
@@ -166,11 +167,11 @@ class ExportTable:
                 export.set_key(refused.key)
 
     def add_session(self, export: ExportSession) -> None:
-        self.sessions[export.session] = export
+        self.sessions.add_session(export.session, export)
         self.counts[export.priority] += 1
 
     def remove_session(self, export: ExportSession) -> None:
-        del self.sessions[export.session]
+        self.sessions.remove_session(export.session)
         if self.repeating:
             self.repeating.pop(export, None)
         if self.counts[export.priority] >= self.hop.parameters.max_sessions:
@@ -239,7 +240,7 @@ class ExportSession(DataSender):
         is_buffered = red_length == self._length and self._can_buffer(red_length)
         if is_buffered and self.priority != CONTROL and red_length > parameters.segment_size:
             # A block that preempts a buffered one must not replace it in the buffer.
-            previous = self._table.sessions.get(self._table.buffered_session)
+            previous = self._table.sessions.find_session(self._table.buffered_session)
             is_buffered = previous is None or not previous._initial_count
             if is_buffered:
                 self._table.buffered_session = self.session

@@ -24,6 +24,7 @@ from lighttime.protocol.ltp.messages import (
     Batch,
 )
 from lighttime.protocol.ltp.parameters import MAX_RESIDUAL_LOSS
+from lighttime.protocol.ltp.session_map import SessionMap
 from lighttime.protocol.range_vectors import NO_RANGES, count_members
 from lighttime.protocol.timers import round_up
 
@@ -52,7 +53,7 @@ class BufferedData(ReceivedData):
 class ImportTable(ImportOwner):
     def __init__(self, hop: Hop) -> None:
         super().__init__(hop)
-        self.sessions: dict[int, ImportSession] = {}
+        self.sessions: SessionMap[ImportSession] = SessionMap()
         self.buffered: dict[int, BufferedData] = {}
         self._buffer_size: int = hop.context.plan.nodes[hop.context.node].input_buffer_size
         self._buffer_session = 0  # whose data is in the input buffer, if it is in `buffered`
@@ -68,7 +69,7 @@ class ImportTable(ImportOwner):
         ranges = batch.ranges
         tail = batch.tail
         is_active = tail is not None or batch.charge > 0
-        receiver = self.sessions.get(session)
+        receiver = self.sessions.find_session(session)
         if receiver is None:
             if session <= self._max_closed_session and (
                 session in self._closed or session in self.cancellations.requests
@@ -94,8 +95,8 @@ class ImportTable(ImportOwner):
 
     def close_session(self, session: int) -> None:
         """End `session`, and discard its later segments."""
-        if session in self.sessions:
-            self.sessions[session].close()
+        if (receiver := self.sessions.find_session(session)) is not None:
+            receiver.close()
             return
         if session in self.buffered:
             self.discard_buffered(session)
@@ -104,7 +105,7 @@ class ImportTable(ImportOwner):
     def close_unanswerable(self) -> None:
         """Stop waiting for acknowledgements, because the plan has no round trip left."""
         self.cancellations.discard_requests()
-        for receiver in list(self.sessions.values()):
+        for receiver in self.sessions.list_sessions():
             if receiver.is_delivered:
                 receiver.close()
 
@@ -113,7 +114,7 @@ class ImportTable(ImportOwner):
         self.hop.context.payloads.close_import(self.hop.peer, session)
 
     def remove_session(self, session: ImportSession) -> None:
-        del self.sessions[session.session]
+        self.sessions.remove_session(session.session)
         if self._unrepaired:
             self._unrepaired_size -= self._unrepaired.pop(session, 0)
         if not session.is_delivered:
@@ -163,7 +164,8 @@ class ImportTable(ImportOwner):
             hop.context.emit_event(ImportOpened(hop.peer, reservation))
         elif len(received):  # the client stores none of this block
             hop.context.payloads.close_import(hop.peer, session)
-        receiver = self.sessions[session] = ImportSession(self, reservation, received)
+        receiver = ImportSession(self, reservation, received)
+        self.sessions.add_session(session, receiver)
         return receiver
 
     def _is_block_lost(self, batch: Batch) -> bool:
@@ -191,7 +193,7 @@ class ImportTable(ImportOwner):
         """Return whether `charge` more bytes may stay reserved, and unused, for a round trip."""
         context = self.hop.context
         capacity: int = context.plan.nodes[context.node].bundle_capacity
-        reserved_size = sum([receiver.reservation.size for receiver in self.sessions.values()])
+        reserved_size = sum([item.reservation.size for item in self.sessions.list_sessions()])
         return reserved_size + charge <= capacity // LOST_BLOCK_STORAGE_DIVISOR
 
     def _can_repeat(self) -> bool:
@@ -236,7 +238,7 @@ class ImportTable(ImportOwner):
             if tail.type != GREEN_END_OF_BLOCK:  # the sender has missed every cancellation
                 self.cancellations.send_cancellation(batch.session, REASON_RETRY_LIMIT)
         elif delivered.answers_probes:
-            self.sessions[batch.session] = delivered
+            self.sessions.add_session(batch.session, delivered)
             delivered.reopen()
             delivered.record_activity(arrival, tail, batch.ranges[-1])
         return count_members(batch.ranges)

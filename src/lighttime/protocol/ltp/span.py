@@ -80,7 +80,7 @@ class Span(Hop):
 
     def resend_checkpoints(self) -> None:
         """Queue the unanswered checkpoints of all sessions on long-delay links."""
-        for export in self.exports.sessions.values():
+        for export in self.exports.sessions.list_sessions():
             if export.has_long_delay:
                 export.resend_checkpoints()
         self.prober.remove_resent()
@@ -89,9 +89,9 @@ class Span(Hop):
         """Follow the contacts of a new `context.plan`. Open sessions continue."""
         context = self.context
         self.round_trip.load_contacts(context.plan.contacts)
-        for export in self.exports.sessions.values():
+        for export in self.exports.sessions.list_sessions():
             export.update_timers()
-        for receiver in self.imports.sessions.values():
+        for receiver in self.imports.sessions.list_sessions():
             receiver.update_timers()
         self.exports.cancellations.update_timers()
         self.imports.cancellations.update_timers()
@@ -117,7 +117,7 @@ class Span(Hop):
             if transmitter.radio.schedule.start < NEVER:
                 usable_types |= transmitter.type_bit
         can_answer = self.can_answer(now)
-        for export in list(self.exports.sessions.values()):
+        for export in self.exports.sessions.list_sessions():
             if not export.link_mask & usable_types or not (can_answer or export.pending):
                 export.cancel_session(REASON_USER)
         if not can_answer or not usable_types:
@@ -129,13 +129,13 @@ class Span(Hop):
             serial: int = segment.serial
             size = measure_header(self.engine, session) + measure_sdnv(serial)
             self._send_ack(session, Segment(REPORT_ACK, serial), size, not self.policy.uses_probes)
-            export = self.exports.sessions.get(session)
+            export = self.exports.sessions.find_session(session)
             if export is not None:
                 export.receive_report(segment)
             self.prober.record_answer(segment.echo)
             self.prober.resend_lost()
         elif segment_type == REPORT_ACK:
-            receiver = self.imports.sessions.get(session)
+            receiver = self.imports.sessions.find_session(session)
             if receiver is not None:
                 receiver.receive_report_ack(segment.serial)
         elif segment_type == CANCEL_BY_SENDER:
@@ -145,7 +145,7 @@ class Span(Hop):
         elif segment_type == CANCEL_BY_RECEIVER:
             size = measure_header(self.engine, session)
             self._send_ack(session, Segment(CANCEL_BY_RECEIVER_ACK), size, True)
-            export = self.exports.sessions.get(session)
+            export = self.exports.sessions.find_session(session)
             if export is not None:
                 departure = export.get_probe_departure()
                 export.handle_cancellation(segment.serial)
