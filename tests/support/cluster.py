@@ -128,9 +128,11 @@ class Daemon:
 
     def cut_power(self):
         """Kill the daemon and all its processes, and erase their shared memory."""
-        self.command.process.send_signal(signal.SIGSTOP)
+        process = self.command.process
+        process.send_signal(signal.SIGSTOP)
         # A supervisor that is still starting holds no lock, so `kill_processes` would miss it.
-        for path in Path(f"/proc/{self.command.process.pid}/task").glob("*/children"):
+        paths = Path(f"/proc/{process.pid}/task").glob("*/children")
+        for path in paths if process.returncode is None else ():  # a reaped pid may be reused
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 for pid in path.read_text().split():
                     os.kill(int(pid), signal.SIGKILL)
@@ -151,6 +153,7 @@ class Testbed(contextlib.AbstractContextManager):
         self.directory = directory
         self.key_file = self.write_key("cluster.key", "0123456789abcdef-test")
         self.expected_exception = None  # a regular expression
+        self.failover_timeout = "1 h"  # of later hosts files; by default, a lost host freezes a run
         self._exceptions = set()
         self._taken_exceptions = set()
         self._commands = []
@@ -247,7 +250,11 @@ class Testbed(contextlib.AbstractContextManager):
             f"port = {daemon.port}\nweight = 1\n"
             for daemon in daemons
         ]
-        path.write_text("\n".join([f'key_file = "{(key_file or self.key_file).name}"', *tables]))
+        lines = [
+            f'key_file = "{(key_file or self.key_file).name}"',
+            f'failover_timeout = "{self.failover_timeout}"',
+        ]
+        path.write_text("\n".join([*lines, *tables]))
         return path
 
 

@@ -9,8 +9,10 @@ import msgspec
 from lighttime.analysis.summary import read_summary
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
+from lighttime.cluster.launch.failover_follower import list_failed_over_hosts, read_latest_manifest
 from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.local.process_lock import is_file_locked
+from lighttime.cluster.local.restarts import BACKOFF_EXIT_COUNT, describe_exit_cause
 from lighttime.cluster.manifest import Manifest, get_lock_path, read_manifest
 from lighttime.cluster.placement.layout import Layout
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
@@ -49,6 +51,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     plan_time_s: float
     stored_bytes: int
     waiting_for: str | None  # the node that is furthest behind, unless it is this one
+    restart_count: int = 0  # of its process, apart from scripted crashes
+    last_exit_cause: str | None = None
 
 
 class RunStatus(msgspec.Struct, frozen=True):
@@ -63,6 +67,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     delivered_bytes: int
     has_launcher: bool
     waiting_for: list[str]  # what prevents progress
+    lagging_mirrors: list[str]  # each delays nobody, because another mirror commits
     failure: str
     nodes: list[NodeReport]
 
@@ -82,18 +87,34 @@ def _describe_partition(layout: Layout, statuses: list[HostStatus], target: int)
     return f"unreachable from {', '.join(errors)} ({min(errors.values())})" if errors else ""
 
 
+def _list_optional_hosts(layout: Layout, statuses: list[HostStatus]) -> set[int]:
+    """Return the hosts without nodes, if each node runs and can commit on one of two mirrors."""
+    node_hosts = set(layout.node_hosts)
+    is_committing = bool(statuses) and all(
+        statuses[host].elapsed_time is not None
+        and not statuses[host].missing_voters
+        and not any(item.awaited_hosts for item in statuses[host].mirror_statuses.values())
+        for host in node_hosts
+    )
+    is_redundant = is_committing and layout.second_mirror_hosts
+    return set(range(len(statuses))) - node_hosts if is_redundant else set()
+
+
 def _describe_stall_causes(
     layout: Layout, statuses: list[HostStatus], has_launcher: bool
 ) -> list[str]:
-    """Name the unreachable hosts and the paused or dead processes."""
+    """Name the unreachable hosts, the full disks, and the paused, dead or dying processes."""
     stall_causes = []
+    optional_hosts = _list_optional_hosts(layout, statuses)
     for index, status in enumerate(statuses):
         host = f"host {layout.get_host_name(index)}"
+        if index in optional_hosts:
+            continue
         if status.connection_error:
             stall_causes.append(f"{host}, which does not answer ({status.connection_error})")
         elif status.epoch != layout.epoch:
             stall_causes.append(
-                f"{host}, whose disk lacks this run or is old; `resume` restores it"
+                f"{host}, whose disk lacks this run or is old; `resume` or a failover restores it"
             )
         elif partition := _describe_partition(layout, statuses, index):
             stall_causes.append(f"{host}, which is {partition}")
@@ -106,16 +127,27 @@ def _describe_stall_causes(
             stall_causes.append(f"the coordinator on {host}, which is paused")
         elif status.is_mirror_server_paused:
             stall_causes.append(f"the mirror server on {host}, which is paused")
+    if problem := next(filter(None, (status.failover_problem for status in statuses)), ""):
+        stall_causes.append(f"a failover, which cannot proceed: {problem}")
     for node in merge_node_statuses(layout, statuses):
         status = statuses[layout.node_hosts[node.node]]
         is_dead = not node.pid and node.phase != PHASE_CLOSED and status.epoch == layout.epoch
         # A daemon or launcher replaces a dead supervisor.
         is_supervised = status.has_supervisor or (
-            status.is_active if layout.hosts else has_launcher
+            status.is_active or status.is_standby if layout.hosts else has_launcher
         )
         if node.is_paused:
             stall_causes.append(
                 f"{layout.describe_node(node.node)}, which is paused (pid {node.pid})"
+            )
+        elif disk := status.full_disks.get(node.node):
+            stall_causes.append(f"{layout.describe_node(node.node)}, which needs space on {disk}")
+        elif node.early_exit_count >= BACKOFF_EXIT_COUNT and (
+            is_dead or node.phase < PHASE_RUNNING
+        ):
+            stall_causes.append(
+                f"{layout.describe_node(node.node)}, which has died {node.early_exit_count} times "
+                f"in a row soon after its start, last of {describe_exit_cause(node.exit_cause)}"
             )
         elif is_dead and (status.is_supervisor_paused or not is_supervised):
             condition = "paused" if status.has_supervisor else "not running"
@@ -129,10 +161,26 @@ def _describe_stall_causes(
 def _describe_mirror_errors(layout: Layout, statuses: list[HostStatus]) -> list[str]:
     kind = "witness" if list_recording_witnesses(layout) else "mirror"
     return [
-        f"{layout.describe_node(node)}, whose {kind} session keeps failing ({reason})"
+        f"{layout.describe_node(node)}, whose {kind} session keeps failing ({mirrors.error})"
         for status in statuses
-        for node, reason in status.mirror_errors.items()
+        for node, mirrors in status.mirror_statuses.items()
+        if mirrors.error
     ]
+
+
+def _describe_lagging_mirrors(layout: Layout, statuses: list[HostStatus]) -> list[str]:
+    lags: dict[str, dict[int, str]] = {}  # by host and node
+    for status in statuses:
+        for node, mirrors in status.mirror_statuses.items():
+            for host_name, reason in mirrors.lags.items():
+                lags.setdefault(host_name, {})[node] = reason
+    descriptions = []
+    for host_name, reasons in sorted(lags.items()):
+        node, reason = min(reasons.items())
+        others = f" and {len(reasons) - 1} more" if len(reasons) > 1 else ""
+        name = layout.node_names[node]
+        descriptions.append(f"the mirror of node {name}{others} on host {host_name}: {reason}")
+    return descriptions
 
 
 def _describe_blocking_node(layout: Layout, nodes: list[NodeStatus]) -> str:
@@ -150,8 +198,9 @@ def _describe_blocking_node(layout: Layout, nodes: list[NodeStatus]) -> str:
         activity = "reopening its store after a scripted crash"
     elif node.waiting_for >= 0:
         activity = f"waiting for {layout.describe_node(node.waiting_for)}"
-    if layout.mirror_hosts:
-        activity += f" (its mirror is on {layout.get_host_name(layout.mirror_hosts[node.node])})"
+    if names := list(map(layout.get_host_name, layout.get_mirrors(node.node))):
+        subject = "mirrors are" if len(names) > 1 else "mirror is"
+        activity += f" (its {subject} on {' and '.join(names)})"
     return f"{layout.describe_node(node.node)}, which is {activity}"
 
 
@@ -167,7 +216,9 @@ def _classify_state(
         return "auditing" if has_launcher else "interrupted"
     if any(status.connection_error for status in statuses):
         return None  # the nodes of an unreachable host may be running
-    is_alive = any(s.has_supervisor or any(node.pid for node in s.nodes) for s in statuses)
+    is_alive = any(
+        s.has_supervisor or s.is_standby or any(node.pid for node in s.nodes) for s in statuses
+    )
     if not has_launcher and (not is_alive or (phase == PHASE_FINISHED and manifest.layout.hosts)):
         return "interrupted"
     return None
@@ -196,13 +247,14 @@ def build_run_status(
             stall_time = min((status.stall_time for status in statuses if status.nodes), default=0)
             if not stall_causes and stall_time > STALL_TIMEOUT_S * SECOND:
                 stall_causes = [_describe_blocking_node(layout, nodes)]
-        if stall_causes or any(status.connection_error for status in statuses):
+        needed_hosts = set(range(len(statuses))) - _list_optional_hosts(layout, statuses)
+        if stall_causes or any(statuses[host].connection_error for host in needed_hosts):
             state = "stalled"
         elif manifest.is_stopping or phase == PHASE_FINISHED:
             state = "stopping"
         else:
-            outdated_hosts = {h for h, item in enumerate(statuses) if item.epoch != layout.epoch}
-            has_mirrors = outdated_hosts.isdisjoint(layout.mirror_hosts)
+            outdated_hosts = {h for h in needed_hosts if statuses[h].epoch != layout.epoch}
+            has_mirrors = outdated_hosts.isdisjoint(layout.list_replica_hosts())
             state = "running" if phase == PHASE_RUNNING and has_mirrors else "starting"
     # Only a launcher keeps the snapshot current. A node with no known progress is skipped.
     known_times = [
@@ -222,6 +274,7 @@ def build_run_status(
         delivered_bytes=sum(node.delivered_bytes for node in nodes),
         has_launcher=has_launcher,
         waiting_for=stall_causes,
+        lagging_mirrors=_describe_lagging_mirrors(layout, statuses),
         failure=manifest.failure or next((s.failure for s in statuses if s.failure), ""),
         nodes=[
             NodeReport(
@@ -233,6 +286,8 @@ def build_run_status(
                 else "absent",
                 plan_time_s=node.plan_time / SECOND,
                 stored_bytes=node.stored_bytes,
+                restart_count=node.count_restarts(),
+                last_exit_cause=describe_exit_cause(node.exit_cause) if node.exit_cause else None,
                 waiting_for=layout.node_names[node.waiting_for]
                 if node.waiting_for >= 0 and node.phase < PHASE_FINISHED
                 else None,
@@ -247,8 +302,22 @@ def collect_run_stacks(run_directory: Path) -> str:
     manifest = read_manifest(run_directory)
     if manifest.in_process or manifest.closed_nodes:
         return ""
+    manifest = read_latest_manifest(manifest)
     with contextlib.closing(Deployment.open(run_directory, manifest)) as deployment:
         return deployment.collect_stacks()
+
+
+def _poll_latest_epoch(
+    run_directory: Path, manifest: Manifest
+) -> tuple[Manifest, list[HostStatus]]:
+    """Follow the failovers that no launcher has recorded."""
+    while True:
+        with contextlib.closing(Deployment.open(run_directory, manifest)) as deployment:
+            statuses = deployment.poll_hosts(inspect_processes=True)
+        latest = read_latest_manifest(manifest, list_failed_over_hosts(manifest.layout, statuses))
+        if latest is manifest:
+            return manifest, statuses
+        manifest = latest
 
 
 def get_run_status(run_directory: Path) -> RunStatus:
@@ -265,12 +334,12 @@ def get_run_status(run_directory: Path) -> RunStatus:
             node.phase, node.pid = (PHASE_RUNNING, node.pid) if has_launcher else (node.phase, 0)
         statuses = [HostStatus(epoch=0, nodes=nodes, has_supervisor=has_launcher)]
     elif not manifest.closed_nodes:
-        with contextlib.closing(Deployment.open(run_directory, manifest)) as deployment:
-            statuses = deployment.poll_hosts(inspect_processes=True)
+        stored_manifest = manifest
+        manifest, statuses = _poll_latest_epoch(run_directory, manifest)
         failure = describe_takeover(manifest.layout, statuses)
         # The hosts learn of an epoch before its launcher writes it to `run.json`.
         if failure and not is_file_locked(get_lock_path(run_directory, "deployment")):
-            if read_manifest(run_directory) != manifest:  # by a launcher of this directory
+            if read_manifest(run_directory) != stored_manifest:  # by a launcher of this directory
                 return get_run_status(run_directory)
             manifest = msgspec.structs.replace(manifest, failure=failure)
     status = build_run_status(

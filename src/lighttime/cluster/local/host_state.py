@@ -9,6 +9,7 @@ import os
 import shutil
 import stat
 from collections.abc import Iterable
+from importlib.metadata import version
 from pathlib import Path
 from typing import Final
 
@@ -27,6 +28,12 @@ from lighttime.store.layout import encode_file_name, get_store_directory
 
 # A row of the status table is the node's `NodeContext.status`, then the supervisor's columns.
 STATUS_ERROR_COUNT: Final = context.STATUS_WIDTH
+STATUS_START_COUNT: Final = STATUS_ERROR_COUNT + 1
+STATUS_EARLY_EXIT_COUNT: Final = STATUS_ERROR_COUNT + 2
+STATUS_EXIT_CAUSE: Final = STATUS_ERROR_COUNT + 3
+STATUS_FORK_TIME: Final = STATUS_ERROR_COUNT + 4  # `time.monotonic_ns()`; in a backoff, its end
+# Raise it when a build has other shared memory or messages than one with the same version number.
+_RUNTIME_REVISION: Final = 5
 _ROW_WIDTH: Final = context.STATUS_WIDTH + 8
 _SHARED_MEMORY_DIRECTORY: Final = "/dev/shm"
 _PROGRESS_FIELDS: Final = ("plan_time", "delivered_count", "delivered_bytes", "stored_bytes")
@@ -50,6 +57,12 @@ class NodeStatus(msgspec.Struct, array_like=True):
     is_paused: bool = False
     miss_count: int = 0
     creation_time: int = 0  # the latest of the bundles that the node recovered
+    start_count: int = 0  # of its process, in all epochs and apart from scripted crashes
+    early_exit_count: int = 0  # consecutive exits soon after a start
+    exit_cause: int = 0  # of the last one; see `restarts.describe_exit_cause`
+
+    def count_restarts(self) -> int:
+        return max(0, self.start_count - 1)
 
 
 def compute_initial_elapsed_time(nodes: list[NodeStatus], speed: float) -> int:
@@ -67,6 +80,11 @@ class StatusTable:
     def get_row(self, node: int) -> memoryview:
         return self._cells[node * _ROW_WIDTH : (node + 1) * _ROW_WIDTH]
 
+    def copy_supervisor_columns(self, source: "StatusTable") -> None:
+        if len(source._cells) == len(self._cells):
+            for column in range(STATUS_ERROR_COUNT, _ROW_WIDTH):
+                self._cells[column::_ROW_WIDTH] = source._cells[column::_ROW_WIDTH]
+
     def read_status(self, node: int) -> NodeStatus:
         row = self.get_row(node)
         return NodeStatus(
@@ -83,6 +101,9 @@ class StatusTable:
             error_count=row[STATUS_ERROR_COUNT],
             miss_count=row[context.STATUS_MISS_COUNT],
             creation_time=row[context.STATUS_CREATION_TIME],
+            start_count=row[STATUS_START_COUNT],
+            early_exit_count=row[STATUS_EARLY_EXIT_COUNT],
+            exit_cause=row[STATUS_EXIT_CAUSE],
         )
 
 
@@ -97,15 +118,15 @@ class HostState:
         self.log_directory = directory / "logs"
         self.mirror_directory = directory / "mirrors"
         self.capture_directory = directory / "pcap"
-        self.frame_directory = directory / "frames"
+        self.frame_directory = directory / "frames"  # of releases up to 0.4.0
+        self.checkpoint_directory = directory / "checkpoints"
         self.control_directory = directory / CONTROL_DIRECTORY_NAME
         self.assignment_path = self.control_directory / "assignment.json"
         self.active_path = self.control_directory / "active"  # exists while nodes should run
         self.stop_path = self.control_directory / "stop"  # exists once nodes should close
         self.finished_path = self.control_directory / "finished"  # they close at the plan's end
         self.served_path = self.control_directory / "served.json"  # see `Host.record_service`
-        self.catch_up_path = self.control_directory / "catch-up.json"  # exists after a restore
-        self.old_disk_path = self.control_directory / "old-disk"  # see `needs_old_disk_marker`
+        self.old_disk_path = self.control_directory / "old-disk"  # see `RestoreGuard`
         self.removed_path = self.control_directory / "removed"  # exists once stores are deleted
         self.collector_path = self.control_directory / "collector.json"  # see `ClaimMailboxes`
         self.failure_path = self.control_directory / "failure.json"
@@ -130,15 +151,13 @@ class HostState:
     def get_node_lock(self, node: int) -> ProcessLock:
         return ProcessLock(self.runtime_directory / f"node-{node}.process")
 
-    def get_completion_path(self, epoch: int, node: int) -> Path:
-        """Return the file that exists once `node` has finished the fast-forward of `epoch`."""
-        return self.control_directory / f"fast-forwarded-{epoch}-{node}"
-
     def get_release_path(self) -> Path:
         """Return the file that exists if a supervisor of this release made the shared memory."""
-        from lighttime.emulator.sync.frame_log import get_checksum_seed  # imports NumPy
+        return self.runtime_directory / f"release-{version('lighttime')}-{_RUNTIME_REVISION}"
 
-        return self.runtime_directory / f"release-{get_checksum_seed():x}"
+    def delete_checkpoints(self) -> None:
+        for directory in (self.checkpoint_directory, self.frame_directory):
+            shutil.rmtree(directory, ignore_errors=True)
 
     def is_located_at(self, path: Path) -> bool:
         """Return whether `path` leads to `directory`, which may be a result of `pin_directory`."""
@@ -165,12 +184,6 @@ class HostState:
             epoch = assignment.layout.epoch if assignment else None
         return NO_EPOCH if epoch is None else epoch
 
-    def read_catch_up_targets(self) -> dict[int, int]:
-        try:
-            return read_record(self.catch_up_path, dict[int, int]) or {}
-        except InputError:  # like a damaged watermark, it shows nothing
-            return {}
-
     def read_failure(self) -> str:
         for directory in (self.control_directory, self.runtime_directory):
             if directory == self.runtime_directory and self._is_runtime_directory_foreign():
@@ -188,20 +201,17 @@ class HostState:
             except OSError:  # a full or failing disk may be the reason
                 write_record(self.runtime_directory / self.failure_path.name, reason)
 
-    def read_mirror_error(self, node: int) -> str:
-        return read_record(self._get_mirror_error_path(node), str) or ""
+    def read_full_disk(self, node: int) -> str:
+        return read_record(self.runtime_directory / f"full-disk-{node}.json", str) or ""
 
-    def record_mirror_error(self, node: int, reason: str) -> None:
-        """Record why the mirror sessions of `node` keep failing; "" means that they do not."""
-        path = self._get_mirror_error_path(node)
-        with contextlib.suppress(OSError):  # the node's log has `reason` too
-            if reason:
-                write_record(path, resolve_pinned_paths(reason), sync=False)
+    def record_full_disk(self, node: int, disk: str) -> None:
+        """Record the `disk` on which `node` waits for space; "" means that it does not wait."""
+        path = self.runtime_directory / f"full-disk-{node}.json"
+        with contextlib.suppress(OSError):
+            if disk:
+                write_record(path, resolve_pinned_paths(disk), sync=False)
             else:
-                path.unlink(missing_ok=True)
-
-    def _get_mirror_error_path(self, node: int) -> Path:
-        return self.runtime_directory / f"mirror-error-{node}.json"
+                path.unlink()
 
     def read_statuses(self, nodes: list[int]) -> list[NodeStatus]:
         """Read the status table or, if it is gone, its last snapshot."""
@@ -217,6 +227,8 @@ class HostState:
 
         def restore_node(status: NodeStatus) -> NodeStatus:
             saved = snapshot.get(status.node, status)
+            if saved.start_count > status.start_count:
+                status = msgspec.structs.replace(status, start_count=saved.start_count)
             if saved.plan_time <= status.plan_time or status.phase == context.PHASE_CLOSED:
                 return status
             progress = {name: getattr(saved, name) for name in _PROGRESS_FIELDS}

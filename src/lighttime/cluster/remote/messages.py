@@ -15,14 +15,15 @@ import zstandard
 from xxhash import xxh3_64
 
 from lighttime.cluster.consensus.voter import VoterRequest
-from lighttime.cluster.placement.layout import Assignment, Layout, Origin, RunId
+from lighttime.cluster.placement.failover import Heartbeat
+from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout, Origin, RunId
 from lighttime.plan.file_system import replace_file, shorten_name, sync_path
 from lighttime.store.file_io import create_directory
 from lighttime.store.payload_ranges import read_payload_ranges
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 8
+PROTOCOL_VERSION: Final = 9
 HEARTBEAT_INTERVAL_S: Final = 0.5
 TRIAL_RESULT_NAME: Final = "result"
 _CHUNK_SIZE: Final = 1 << 20
@@ -89,6 +90,19 @@ class AskVoter(RunRequest, frozen=True):
     request: VoterRequest
 
 
+class ExchangeHeartbeat(RunRequest, frozen=True):
+    """The reply is the daemon's `failover.Heartbeat`."""
+
+    name: str  # of the sender, as a voter
+    heartbeat: Heartbeat
+
+
+class CheckRejoin(RunRequest, frozen=True):
+    """The reply is whether the daemon can connect to all `hosts`, and its disk has space."""
+
+    hosts: list[HostEntry]
+
+
 class ListReplicas(RunRequest, frozen=True):
     """The reply is a list of `inventory.ReplicaVersion`."""
 
@@ -145,8 +159,18 @@ class KillNodes(RunRequest, frozen=True):
     epoch: int
 
 
+class SuspendNodes(RunRequest, frozen=True):
+    """Like `KillNodes`, but the daemon still takes part in failovers."""
+
+    epoch: int
+
+
 class CollectResults(RunRequest, frozen=True):
     """Ledger, log and capture files follow the reply."""
+
+
+class CollectOpenLedgers(RunRequest, frozen=True):
+    """The ledger files of the readable stores follow the reply. The nodes need not have closed."""
 
 
 class CollectHeldBundles(RunRequest, frozen=True):
@@ -167,13 +191,15 @@ class RemoveRun(RunRequest, frozen=True):
     """Delete the files of a run whose results have been collected."""
 
 
-ExportRequest = CollectResults | CollectHeldBundles
+ExportRequest = CollectResults | CollectOpenLedgers | CollectHeldBundles
 AnyRequest = (
     DescribeMachine
     | RunTrial
     | ListRuns
     | GetStatus
     | AskVoter
+    | ExchangeHeartbeat
+    | CheckRejoin
     | GetCommitExtents
     | GetInventory
     | ListReplicas
@@ -187,7 +213,9 @@ AnyRequest = (
     | StartNodes
     | StopNodes
     | KillNodes
+    | SuspendNodes
     | CollectResults
+    | CollectOpenLedgers
     | CollectHeldBundles
     | ClaimMailboxes
     | RemoveRun

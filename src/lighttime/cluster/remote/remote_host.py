@@ -18,6 +18,7 @@ from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
+from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote import messages
 from lighttime.plan.file_system import MAX_NAME_SIZE, shorten_name
@@ -35,6 +36,7 @@ class DaemonClient:
 
     def __init__(self, entry: HostEntry, key: bytes) -> None:
         self.entry = entry
+        self.connect_timeout = CONNECT_TIMEOUT_S
         self._key = key
         self._connection: BlockingConnection | None = None
         self._is_aborted = False
@@ -103,7 +105,7 @@ class DaemonClient:
         try:
             if self._connection is None:
                 address = (self.entry.address, self.entry.port)
-                self._connection = open_connection(address, self._key, CONNECT_TIMEOUT_S)
+                self._connection = open_connection(address, self._key, self.connect_timeout)
             if self._is_aborted:
                 raise ConnectionAbortedError("the request was aborted")
             yield self._connection
@@ -151,6 +153,14 @@ class RemoteHost(DaemonClient):
         vote: Vote | None = msgspec.msgpack.decode(reply, type=Vote | None)
         return vote
 
+    def exchange_heartbeat(self, name: str, heartbeat: Heartbeat, timeout: float) -> Heartbeat:
+        request = messages.ExchangeHeartbeat(self._run_id, name, heartbeat)
+        return msgspec.msgpack.decode(self.send_request(request, timeout=timeout), type=Heartbeat)
+
+    def can_rejoin(self, entries: list[HostEntry]) -> bool:
+        reply = self.send_request(messages.CheckRejoin(self._run_id, entries))
+        return msgspec.msgpack.decode(reply, type=bool)
+
     def get_inventory(self) -> HostInventory:
         reply = self.send_request(messages.GetInventory(self._run_id))
         return msgspec.msgpack.decode(reply, type=HostInventory)
@@ -195,9 +205,16 @@ class RemoteHost(DaemonClient):
     def kill_nodes(self, epoch: int) -> None:
         self.send_request(messages.KillNodes(self._run_id, epoch), timeout=STATUS_TIMEOUT_S)
 
+    def suspend_nodes(self, epoch: int) -> None:
+        self.send_request(messages.SuspendNodes(self._run_id, epoch))
+
     def collect_results(self, run_directory: Path) -> None:
         self.send_request(messages.CollectResults(self._run_id))
         self.download_files(run_directory, RESULT_DIRECTORY_NAMES)
+
+    def collect_open_ledgers(self, directory: Path) -> None:
+        self.send_request(messages.CollectOpenLedgers(self._run_id))
+        self.download_files(directory, ("ledger",))
 
     def collect_held_bundles(
         self, directory: Path, nodes: list[int], *, has_ended: bool, reads_mirrors: bool
