@@ -4,6 +4,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from lighttime.protocol.range_vectors import (
+    count_common,
     count_members,
     covers_prefix,
     intersect_range,
@@ -46,6 +47,7 @@ def test_vector_operations_match_sets(first, second, query):
     assert unite_ranges(bounds, other) == create_vector(first | second)
     assert intersect_range(bounds, *query) == create_vector(queried & first)
     assert subtract_ranges(*query, bounds) == create_vector(queried - first)
+    assert count_common(bounds, other) == len(first & second)
     assert count_members(bounds) == len(first)
     assert covers_prefix(bounds, query[1]) == first.issuperset(range(query[1]))
     assert (bounds, other) == (create_vector(first), create_vector(second))

@@ -26,21 +26,41 @@ def append_range(bounds: vec[i64], start: i64, end: i64) -> vec[i64]:
 
 
 def unite_ranges(first: vec[i64], second: vec[i64]) -> vec[i64]:
-    if not len(first):
-        return second
-    united = vec[i64](capacity=len(first) + len(second))
-    first_index: i64 = 0
+    """Return the union. Only the ranges of `first` within the extent of `second` are visited."""
+    if not len(first) or not len(second):
+        return first if len(first) else second
+    index = _count_bounds(first, second[0] - 1) & ~1
+    end = _count_bounds(first, second[-1]) + 1 & ~1
+    united = vecs.extend(vec[i64](capacity=len(first) + len(second)), first[:index])
     second_index: i64 = 0
-    while first_index < len(first) or second_index < len(second):
-        if second_index == len(second) or (
-            first_index < len(first) and first[first_index] < second[second_index]
-        ):
-            united = append_range(united, first[first_index], first[first_index + 1])
-            first_index += 2
+    while index < end or second_index < len(second):
+        if second_index == len(second) or (index < end and first[index] < second[second_index]):
+            united = append_range(united, first[index], first[index + 1])
+            index += 2
         else:
             united = append_range(united, second[second_index], second[second_index + 1])
             second_index += 2
+    united = vecs.extend(united, first[end:])
     return united if 2 * len(united) > len(first) else united[:]  # the slice frees the capacity
+
+
+def count_common(first: vec[i64], second: vec[i64]) -> int:
+    """Return the size of the intersection."""
+    if not len(first) or not len(second):
+        return 0
+    total: i64 = 0
+    index = _count_bounds(first, second[0]) & ~1
+    second_index: i64 = 0
+    while index < len(first) and second_index < len(second):
+        end = min(first[index + 1], second[second_index + 1])
+        start = max(first[index], second[second_index])
+        if start < end:
+            total += end - start
+        if end == first[index + 1]:
+            index += 2
+        else:
+            second_index += 2
+    return total
 
 
 def intersect_range(bounds: vec[i64], start: i64, end: i64) -> vec[i64]:
@@ -83,6 +103,5 @@ def _select_parts(bounds: vec[i64], start: i64, end: i64, parity: i64) -> vec[i6
     parts = vec[i64](capacity=right - left + 2)
     if left & 1 == parity:
         parts = vecs.append(parts, start)
-    for index in range(left, right):
-        parts = vecs.append(parts, bounds[index])
+    parts = vecs.extend(parts, bounds[left:right])
     return vecs.append(parts, end) if right & 1 == parity else parts

@@ -33,7 +33,7 @@ from lighttime.protocol.ltp.messages import (
 from lighttime.protocol.ltp.transmitter import MAX_BURST_TIME
 from lighttime.protocol.range_vectors import (
     NO_RANGES,
-    count_members,
+    count_common,
     covers_prefix,
     create_range,
     intersect_range,
@@ -117,9 +117,7 @@ class ReceivedData(Timer):
         """Add block data, and return how many of its bytes were already here."""
         previous = self.received
         self.received = unite_ranges(previous, ranges)
-        if not len(previous) or ranges[0] >= previous[-1]:
-            return 0
-        return count_members(previous) + count_members(ranges) - count_members(self.received)
+        return count_common(previous, ranges)
 
 
 @mypyc_attr(free_list_len=1)
