@@ -1,11 +1,12 @@
 """A report acknowledgement has no effect that other processes would have to wait for."""
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
 from lighttime.protocol.bp.header import Header, make_stream
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_run_config
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 from verification.simulated_clients import store_submission
 
 BUNDLE_COUNT = 40
@@ -37,3 +38,12 @@ def test_storage_that_a_client_frees_is_advertised_only_by_an_active_event():
     run = RecordedRun(run_config, drive_simulation=drive_clients)
     assert audit_ledgers(run_config, run.ledgers).has_passed
     assert run.sum_field(schema.DELIVER) == BUNDLE_COUNT
+
+
+def test_acknowledgement_is_no_event_but_keeps_its_time():
+    run_config = make_run_config(both_ways("a", "b", 0, 3000), [make_flow("a", "b", priority=2)])
+    _, acknowledgement = RecordedRun(run_config).select_records(schema.RECEIVE, node="b")[:2]
+    assert acknowledgement.time == acknowledgement.arrival + SECOND
+    simulation = Simulation(run_config)
+    simulation.run_until(acknowledgement.time - 1)
+    assert simulation.nodes[1].get_next_time() > acknowledgement.time

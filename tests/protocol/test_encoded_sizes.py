@@ -1,5 +1,5 @@
 from dataclasses import replace
-from itertools import accumulate
+from itertools import accumulate, product
 from random import Random
 
 from msgspec import structs
@@ -7,7 +7,12 @@ from msgspec import structs
 from lighttime.ledger.schema import CLIENT_STREAM, REPORT_STREAM
 from lighttime.plan.constants import DAY, EXPEDITED, MILLISECOND, NEVER
 from lighttime.protocol.bp.block import SignalBundle
-from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, FIRST_SIGNAL_SEQUENCE, BundleEncoder
+from lighttime.protocol.bp.encoder import (
+    FIRST_CUSTODY_ID,
+    FIRST_SIGNAL_SEQUENCE,
+    BundleEncoder,
+    measure_custody_growth,
+)
 from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.bp.report_subject import ReportSubject
 from tests.support.scenarios import both_ways, make_scenario
@@ -61,6 +66,18 @@ def test_measured_bundle_size_equals_encoded_size():
         gaps = tuple(range(0, random.choice([0, 20, 3000]), 10))
         encoded = encoder.encode_bundle(header, 7, FIRST_CUSTODY_ID, 1, gaps, bytes(length))
         assert encoder.measure_bundle(header, gaps) == len(encoded)
+
+
+def test_size_at_the_next_hop_follows_from_the_node_numbers():
+    for numbers in product(CBOR_WIDTH_BOUNDARIES, repeat=2):
+        pairs = zip(PLAN.nodes, numbers, strict=True)
+        plan = replace(PLAN, nodes=[structs.replace(node, number=value) for node, value in pairs])
+        for total_length in (10, 20):
+            header = Header(0, 0, 1, 1, 1, 0, 1, 0, 0, 0, DAY, total_length, 0, 10)
+            old_size, new_size = (
+                BundleEncoder(plan, node).measure_bundle(header, ()) for node in (0, 1)
+            )
+            assert new_size - old_size == measure_custody_growth(*numbers)
 
 
 def test_measured_signal_size_equals_encoded_size():
