@@ -61,8 +61,11 @@ Three costs appeared only at 1,000 nodes:
 
 ## Evidence
 
-CAMPAIGN
+`verification/forked_replays.py` ran 744 scenarios of seven generators, 55 of them with shards, on successive builds. All
+6,788 trials that forked had the digest and outcome of a fresh run. Another 652 did not fork, mostly because a light time or an early loss
+left no snapshot within their limit; 39 of those ended with an error, because the build was replaced under the running campaign. 75 runs
+with plan updates, crashes and branches kept the ledgers that they had before `Timeline`.
 
 Random priority changes in the fault simulation's networks found two defects that those campaigns did not. The audit rejected a
 fragment that its destination evicted at its former priority. Worse, that fragment's claim on storage had another
-precedence than the rest of its submission, so 2 of 1,200 networks deadlocked. PRIO
+precedence than the rest of its submission, so 2 of 1,200 networks deadlocked. Claims now use the current priority, and 4,450 networks had no failure.
