@@ -1,5 +1,7 @@
 # Keeping the evidence that a disk is old
 
+The targets and the 5 s wait have since been [replaced](three-replicas.md#restores).
+
 ## Problem
 
 Five hosts: a has the nodes, and their mirrors are on the others. Host a is restored from a backup, and b is lost. The other three are a

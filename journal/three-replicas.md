@@ -1,0 +1,53 @@
+# Three replicas, and one rule for restores
+
+## Problem
+
+Every commit waited for one mirror. At 200 ms per sync a submission took 404 ms instead of 12, a full mirror failed the run after 61 s, and a dead
+one froze it. Restores were detected by [catch-up targets, a marker and a 5 s wait](catch-up-targets.md), and two sequences under a running daemon
+escaped them: a store beside an emptied mirror, and a second restore.
+
+## Commits
+
+| Option | Result |
+|---|---|
+| Any two of three replicas | The node reads payloads from its own disk, so a commit without it saves nothing. Rejected on paper. |
+| **The store and either mirror** | Chosen. The read quorums are the store alone, or both mirrors. |
+| Send on the writer's thread, as before | A full socket or a copy under `replica_lock` blocks every commit. |
+| **A thread per mirror, with a backlog of frames** | Chosen. Payloads are read when they are sent. An extent is reused only after a durable frame has freed it, so a mismatch means that a read quorum has that later frame. |
+| One sync per frame on a slow mirror | It syncs 2.5 frames a second, so its lag grows without bound, and becomes a stall when the other mirror dies. Rejected on paper. |
+| **Frames that are durable elsewhere share a sync** | Chosen. A power loss can tear such a batch; the mirror is then corrupt and is copied again. A mirror that commits depend on never gets one. |
+
+## Replacing a mirror
+
+| Option | Result |
+|---|---|
+| A new epoch | Restarts every node. |
+| A revision of the epoch record | Needs a majority, a second kind of assignment, and a way to tell a stale replica of the same epoch from a member. Rejected on paper. |
+| **The node names its members in its log** | Chosen. The frame is durable only on a retained mirror, so every read quorum of the old members sees it. |
+
+The first version always had two members, and swapped one. The model then showed a failover that could not proceed: the clock had started with the
+second mirror incomplete, and the node's host was lost. With two replicas that state did not exist. A mirror is now a member only once it has a copy,
+and a new epoch waits until its members have its first frame. Dropping a member at its first error was rejected: if the other one then fails while the
+first returns, commits wait for a failover.
+
+## Restores
+
+| Option | Result |
+|---|---|
+| A replica that has restarted counts only after a read quorum of its peers has confirmed it | Two hosts lose power and one stays down: every such run would need `--force`. |
+| The same, but `resume` vouches | A power loss that also corrupts one replica fails the run once for no reason. |
+| **Shared memory has each replica's last synced frame** | Chosen. A restore under a running daemon does not touch it, so each replica detects its own rollback, without a peer and however often it is restored. |
+
+A reboot loses that memory. The marker therefore stays, with one meaning: the replicas of this host that have no version in memory do not count.
+The targets, the 5 s wait and a restarted host's wait for all its peers are deleted. A lagging mirror is no evidence of an old disk any more; only the
+store, a sole mirror, or a mirror behind its own acknowledgement is.
+
+`Survey.may_lack_start` trusted any disk that had the epoch, which a backup from before the start has too. It now counts only daemons that have run since
+they received the epoch.
+
+The limit is wider in one case: a store that is restored by a reboot, while the mirror on which it committed is lost and the other one lags behind the backup.
+No survivor has witnessed those commits.
+
+## Measurements
+
+MEASUREMENTS
