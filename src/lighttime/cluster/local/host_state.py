@@ -8,7 +8,7 @@ import mmap
 import os
 import shutil
 import stat
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from importlib.metadata import version
 from pathlib import Path
 from typing import Final
@@ -16,6 +16,7 @@ from typing import Final
 import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
+from lighttime.cluster.errors import ResultT, retry_on_full_disk
 from lighttime.cluster.local.process_lock import ProcessLock, kill_holders, kill_unlinked_holders
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator import context
@@ -175,6 +176,13 @@ class HostState:
 
     def read_assignment(self) -> Assignment | None:
         return read_record(self.assignment_path, Assignment, migrate_run_record)
+
+    def write_end_of_run(self, operation: Callable[[], ResultT]) -> ResultT:
+        """Wait for space only on an essential host, so that a full mirror delays no results."""
+        assignment = self.read_assignment()
+        if assignment and assignment.host not in assignment.layout.list_essential_hosts():
+            return operation()
+        return retry_on_full_disk(self.directory, operation)
 
     def read_served_epoch(self) -> int:
         try:

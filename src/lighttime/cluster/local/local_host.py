@@ -263,7 +263,7 @@ class LocalHost:
             self.state.supervisor_lock.signal_holder(signal_number)
 
     def _create_marker(self, path: Path) -> None:
-        retry_on_full_disk(self.state.directory, path.touch)
+        self.state.write_end_of_run(path.touch)
         sync_path(path.parent)
 
     def kill_nodes(self, epoch: int) -> None:

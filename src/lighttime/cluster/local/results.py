@@ -7,7 +7,7 @@ from pathlib import Path
 
 from lighttime.analysis.audit.run_directory import StoreExporter, describe_ledger_damage
 from lighttime.cluster.durable_files import read_record, write_record
-from lighttime.cluster.errors import RunError, retry_on_full_disk
+from lighttime.cluster.errors import RunError
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.placement.layout import Assignment, Layout
 from lighttime.ledger.export import get_ledger_path, write_batches
@@ -107,10 +107,10 @@ def export_results(state: HostState, exporter: StoreExporter) -> None:
     If a store is missing, corrupt or not the closed one, raise `StoreError`.
     """
     assignment = _require_assignment(state)
-    retry_on_full_disk(state.directory, exporter.export_stores)
+    state.write_end_of_run(exporter.export_stores)
     if _has_held_files(assignment.layout):
         export = partial(_export_bundles, state, assignment.layout, assignment.get_nodes())
-        retry_on_full_disk(state.directory, export)
+        state.write_end_of_run(export)
     for path in state.log_directory.iterdir():
         if not path.stat().st_size:
             path.unlink()

@@ -14,7 +14,7 @@ from typing import Final
 import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
-from lighttime.cluster.errors import DiskFullTimeoutError, retry_on_full_disk
+from lighttime.cluster.errors import DiskFullTimeoutError
 from lighttime.cluster.local.inventory import read_commit_extents, read_replica_versions
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
@@ -232,13 +232,13 @@ class RequestServer:
                 return list_held_files(state, request.nodes)
             if isinstance(request, messages.CollectOpenLedgers):
                 return list(state.ledger_directory.glob("*.parquet"))
-            return retry_on_full_disk(state.directory, partial(list_result_files, state))
+            return state.write_end_of_run(partial(list_result_files, state))
 
     def _claim_mailboxes(self, host: LocalHost, collector_id: str) -> bool:
         path = host.state.collector_path
         with hold_file_lock(host.state.control_directory / EXPORT_LOCK_NAME):
             if not path.exists():
-                retry_on_full_disk(path.parent, partial(write_record, path, collector_id))
+                host.state.write_end_of_run(partial(write_record, path, collector_id))
             return read_record(path, str) == collector_id
 
     def _remove_run(self, host: VotingHost) -> None:
