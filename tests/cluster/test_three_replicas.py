@@ -1,15 +1,34 @@
 """Paced runs whose stores have two mirrors."""
 
 import signal
+import time
 
 import pytest
 
 from lighttime.client import Client
 from lighttime.cluster.manifest import read_manifest
 from lighttime.store.errors import StoreError
+from lighttime.store.file_io import DISK_FULL_TIMEOUT_SECONDS
 from lighttime.store.layout import read_active_segment
 from tests.support.cluster import find_local_hosts, wait_for_status, wait_until
 from tests.support.paced_cluster import Cluster
+
+# While `path` exists, host b has no free block, and cannot replace a file or create a directory.
+FULL_HOST = """
+import errno, os, sys
+def is_full(name):
+    return os.path.exists({path!r}) and "/b/runs/" in os.path.realpath(name)
+def get_disk_status(fd, call=os.fstatvfs):
+    status = call(fd)
+    is_disk_full = is_full(f"/proc/self/fd/{{fd}}")
+    return os.statvfs_result((*status[:3], 0, 0, *status[5:])) if is_disk_full else status
+def fail_creation(event, arguments):
+    if event == "os.rename" or (event == "os.mkdir" and not os.path.exists(arguments[0])):
+        if is_full(os.fsdecode(arguments[0])):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+os.fstatvfs = get_disk_status
+sys.addaudithook(fail_creation)
+"""
 
 
 @pytest.fixture
@@ -42,6 +61,21 @@ def test_run_continues_and_ends_without_the_host_of_a_mirror(cluster):
     )
     cluster.check_bundles()
     assert "Audit passed" in cluster.launcher.wait_for_exit()
+
+
+def test_run_continues_and_ends_with_a_full_mirror(cluster, customize_python, tmp_path):
+    path = tmp_path / "is-full"
+    customize_python(FULL_HOST.format(path=str(path)))
+    cluster.start_run("abc")
+    path.touch()
+    cluster.submit_bundle("late")
+    wait_for_status(
+        cluster.run_directory, "running", lambda item: "is full" in "".join(item.lagging_mirrors)
+    )
+    cluster.launcher.kill()
+    start_time = time.monotonic()
+    cluster.check_bundles()
+    assert time.monotonic() - start_time < DISK_FULL_TIMEOUT_SECONDS
 
 
 def test_mirror_is_replaced_without_a_restart_and_then_restores_its_node(cluster):

@@ -177,12 +177,13 @@ class HostState:
     def read_assignment(self) -> Assignment | None:
         return read_record(self.assignment_path, Assignment, migrate_run_record)
 
+    def is_essential(self) -> bool:
+        assignment = self.read_assignment()
+        return not assignment or assignment.host in assignment.layout.list_essential_hosts()
+
     def write_end_of_run(self, operation: Callable[[], ResultT]) -> ResultT:
         """Wait for space only on an essential host, so that a full mirror delays no results."""
-        assignment = self.read_assignment()
-        if assignment and assignment.host not in assignment.layout.list_essential_hosts():
-            return operation()
-        return retry_on_full_disk(self.directory, operation)
+        return retry_on_full_disk(self.directory, operation) if self.is_essential() else operation()
 
     def read_served_epoch(self) -> int:
         try:

@@ -298,7 +298,12 @@ class LocalHost:
     def _activate_run(self) -> None:
         """The caller holds `lock` during the wait, so that a later `kill_nodes` takes effect."""
         state = self.state
-        retry_on_full_disk(state.directory, partial(write_record, state.active_path, True))
+        write_marker = partial(write_record, state.active_path, True)
+        if state.is_essential() or not state.stop_path.exists():
+            retry_on_full_disk(state.directory, write_marker)
+        else:
+            with contextlib.suppress(OSError):  # the nodes can close without this host
+                write_marker()
 
     def follow_stores(self, run_directory: Path) -> None:
         """Begin the work of `collect_results` while the nodes run."""
