@@ -147,7 +147,7 @@ def test_status_names_a_failing_mirror_and_prints_stacks(testbed, scenario_direc
             "schedule_nodes",
             "serve_mirrors",
             "catch_up",
-            "_replicate_frames",
+            "_run_sessions",
         )
         return all(f" in {function}\n" in output for function in functions) and output
 
