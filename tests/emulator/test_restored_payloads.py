@@ -25,7 +25,7 @@ def run_with_restored_source(run_config, end_time_s):
     store = simulation.stores[0]
     store.write_payload(0, bytes(store.get_payload_size()), mirrored=False)
     simulation.nodes[0].record_failure(-1, schema.FAILED_PROCESS)
-    simulation.nodes[0].finish_recomputing()
+    simulation.nodes[0].restore_payloads()
     simulation.run_until(run_config.plan.end)
     ledgers = simulation.close()
     summary = audit_ledgers(run_config, ledgers)

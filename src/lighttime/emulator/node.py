@@ -149,13 +149,13 @@ class EmulatedNode(ChannelOutput):
         successor._earliest_send_times = self._earliest_send_times
         return successor
 
-    def finish_recomputing(self) -> None:
-        """Write the payloads that were skipped while `payloads.is_recomputing` was set."""
+    def restore_payloads(self) -> None:
+        """Generate the payloads of a node that is restored without its payload file."""
         if self._backlog is not None:  # the node is down after a scripted crash
             holds = self._backlog.other_holds
         else:
             holds = self.agent.custodian.list_holds()
-        self.payloads.finish_recomputing(holds)
+        self.payloads.restore_payloads(holds)
         self.committer.mark_unwritten_payloads()
 
     def record_failure(self, peer: int, cause: int) -> None:

@@ -178,7 +178,7 @@ class Payloads(PayloadPort):
             for outbound, ranges in zip(outbounds, file_ranges, strict=True):
                 outbound.file_ranges = ranges
 
-    def finish_recomputing(self, holds: list[Hold]) -> None:
+    def restore_payloads(self, holds: list[Hold]) -> None:
         """After a rollback, write the payloads of `holds` and of the open exports."""
         for spool in self._spools.values():
             spool.mark_lost(LOST_AT_RECEIVER)

@@ -270,7 +270,7 @@ class NodeCheckpoints:
             store.claim_extent(position, size)
         node.committer.sync_ticket = node.committer.signal_ticket = 0  # of the earlier store
         node.record_failure(-1, FAILED_PROCESS)
-        node.finish_recomputing()
+        node.restore_payloads()
         # A copy whose release is tentative has no bytes, so no recovery may find it.
         node.committer.confirm_releases(node.now)
         node.committer.write_commit(node.now, True)
