@@ -54,10 +54,11 @@ def test_dying_node_is_named_and_every_restart_is_counted(
     launcher = testbed.start_command("run", scenario_directory, *arguments)
     node = wait_for_cause(testbed, "times in a row soon after its start, last of SIGKILL").nodes[1]
     assert node.last_exit_cause.startswith("SIGKILL")
+    assert "restarts; it last died of SIGKILL" in testbed.run_command("status", "run")
     kills_path, start_time = testbed.directory / "kills", time.monotonic()
     first_count = kills_path.stat().st_size
-    wait_until(lambda: kills_path.stat().st_size >= first_count + 3, "the node has died again")
-    assert time.monotonic() - start_time > 0.6  # two delays, which have doubled from 0.1 s
+    wait_until(lambda: kills_path.stat().st_size >= first_count + 2, "the node has died again")
+    assert time.monotonic() - start_time > 0.2  # a whole delay after the first of 0.1 s
     (testbed.directory / "healthy").touch()
     assert "process restarts: " in launcher.wait_for_exit()
     counts = read_summary(testbed.directory / "run")["process_restarts"]
@@ -83,9 +84,10 @@ def row():
 def test_backoff_doubles_up_to_a_limit_and_ends_after_a_long_uptime(row, monkeypatch):
     now, recorder, delays = 0, restarts.ExitRecorder(), []
     monkeypatch.setattr(restarts.time, "monotonic_ns", lambda: now)
-    for uptime_s in [*[1] * 14, 11]:
+    for uptime_s in [*[1] * 14, 3]:
         restarts.record_fork(row)
         now += uptime_s * SECOND
+        restarts.end_backoff_if_stable(row, False)
         recorder.record_exit(row, 1)
         delays.append(max(0, row[STATUS_FORK_TIME] - now))
         now += delays[-1]

@@ -37,6 +37,11 @@ def format_status(status: RunStatus, run_directory: Path) -> str:
     lines = [f"{status.state}: {status.describe_progress()}; {status.payload_mode} payloads"]
     lines += [f"waiting for {stall_cause}" for stall_cause in status.waiting_for[:MAX_ROW_COUNT]]
     lines += [f"lagging: {mirror}" for mirror in status.lagging_mirrors[:MAX_ROW_COUNT]]
+    dead_nodes = [node for node in status.nodes if node.last_exit_cause]
+    lines += [
+        f"node {node.name}: {node.restart_count:,} restarts; it last died of {node.last_exit_cause}"
+        for node in dead_nodes[:MAX_ROW_COUNT]
+    ]
     if status.failure:
         lines.append(f"failure: {status.failure}")
     if not status.has_launcher and status.state not in ("finished", "stopped"):

@@ -15,11 +15,13 @@ from lighttime.cluster.local.host_state import (
     STATUS_FORK_TIME,
     STATUS_START_COUNT,
 )
+from lighttime.emulator.context import PHASE_STARTING, STATUS_PHASE
 from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.store.errors import DiskFullError, StoreError
 
-# An exit within this wall time of the fork is early. From this many in a row, restarts are delayed.
-MIN_UPTIME: Final = 10 * SECOND
+# An exit is early within this wall time of the fork, or while a node opens its store.
+MIN_UPTIME: Final = 2 * SECOND
+# From this many early exits in a row, restarts are delayed.
 BACKOFF_EXIT_COUNT: Final = 5
 _MIN_BACKOFF: Final = 100 * MILLISECOND
 _MAX_BACKOFF: Final = 20 * SECOND
@@ -67,9 +69,10 @@ def record_fork(row: memoryview) -> None:
     row[STATUS_FORK_TIME] = time.monotonic_ns()
 
 
-def end_backoff_if_stable(row: memoryview) -> None:
-    """`row` is that of a running process."""
-    if row[STATUS_EARLY_EXIT_COUNT] and time.monotonic_ns() > row[STATUS_FORK_TIME] + MIN_UPTIME:
+def end_backoff_if_stable(row: memoryview, is_node: bool) -> None:
+    """Only the `row` of a node has a phase."""
+    has_started = not is_node or row[STATUS_PHASE] != PHASE_STARTING
+    if has_started and time.monotonic_ns() > row[STATUS_FORK_TIME] + MIN_UPTIME:
         row[STATUS_EARLY_EXIT_COUNT] = 0
 
 
@@ -90,7 +93,6 @@ class ExitRecorder:
             cause = _OOM_KILL
         if not cause and _OOM_KILL < row[STATUS_EXIT_CAUSE] < 0:
             cause = row[STATUS_EXIT_CAUSE]
-        end_backoff_if_stable(row)
         row[STATUS_EXIT_CAUSE] = cause
         row[STATUS_EARLY_EXIT_COUNT] += 1
         if (excess_count := row[STATUS_EARLY_EXIT_COUNT] - BACKOFF_EXIT_COUNT) >= 0:

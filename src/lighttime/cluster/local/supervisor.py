@@ -216,7 +216,7 @@ class Supervisor:
                     snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
                     self._write_snapshot()
                     for node in self._nodes:
-                        end_backoff_if_stable(node.row)
+                        end_backoff_if_stable(node.row, True)
                 received = signal.sigtimedwait(_WAKE_SIGNALS, _POLL_INTERVAL_S)
                 if received is not None and received.si_signo == signal.SIGTERM:
                     return False
@@ -321,10 +321,11 @@ class Supervisor:
             return
         self._reap_children()
         child.is_exit_recorded = True
+        is_node = child in self._nodes
+        end_backoff_if_stable(child.row, is_node)
         cause = self._exits.record_exit(child.row, pid)
         _logger.warning("restarting %s, whose pid %d died of %s", child.description, pid, cause)
-        is_stateful = child is self._coordinator or child in self._nodes
-        if is_stateful and self._services.can_roll_back():
+        if (is_node or child is self._coordinator) and self._services.can_roll_back():
             self._is_rollback_due = True
         elif child is self._coordinator and self._relays_paced_frames():
             # The frames that it lost change the result, so the nodes must record a restart.
