@@ -289,12 +289,6 @@ class DiskStore:
         if self._is_open:
             self._payloads.trim_free_extents()
 
-    def get_payload_size(self) -> int:
-        return os.fstat(self._payloads.flush_payloads()).st_size
-
-    def protect_payloads(self, size: int) -> None:
-        self._payloads.protect_payloads(size)
-
     def write_payload(self, position: int, data: Buffer, *, mirrored: bool) -> None:
         self._payloads.write_payload(position, data, mirrored)
 
@@ -397,7 +391,6 @@ class DiskStore:
             position = self._payloads.allocate_extent(size)
             return "" if position >= 0 else describe_disk(self._writer.replica.payload_fd)
 
-        self._payloads.protect_payloads(0)
         # A freed extent with checksums becomes reusable only after the next commit.
         self._writer.submit_group(self._payloads.take_group(), wait=False)
         wait_for_space(attempt_allocation)

@@ -107,14 +107,6 @@ class ExtentAllocator:
         self._backed = FreeRanges()
         self._unbacked = FreeRanges()
         self._deferred: list[tuple[int, int, int]] = []  # heap of (ticket, position, size)
-        self._protected_size = 0
-        self._protected: list[tuple[int, int]] = []  # free ranges that start in that prefix
-
-    def protect_prefix(self, size: int) -> None:
-        """Neither reuse nor release free ranges below `size`. After recovery, `size` must be 0."""
-        self._protected_size = size
-        while self._protected:
-            self._release_range(*self._protected.pop())
 
     def claim_extent(self, position: int, size: int) -> None:
         if not self.is_recovering:
@@ -124,9 +116,8 @@ class ExtentAllocator:
         self._claims.add((position, size))
 
     def finish_recovery(self) -> list[tuple[int, int]]:
-        """Free all ranges that were not claimed; return the unprotected as (position, size)."""
-        gaps = _list_gaps([*self._claims, (0, self._protected_size)])
-        self._protected = _list_gaps([*self._claims, *gaps])
+        """Free all ranges that were not claimed, and return them as (position, size)."""
+        gaps = _list_gaps([*self._claims])
         for position, size in gaps:
             self._unbacked.add_range(position, size)
         self.used_size += sum(size for _, size in self._claims)
@@ -138,7 +129,7 @@ class ExtentAllocator:
         """Return the claimed or allocated ranges that have not been freed, as (position, size)."""
         if self.is_recovering:
             return sorted(self._claims)
-        free = self._backed.list_ranges() + self._unbacked.list_ranges() + self._protected
+        free = self._backed.list_ranges() + self._unbacked.list_ranges()
         free += [(position, size) for _, position, size in self._deferred]
         return _list_gaps([*free, (self._slab_position, self._slab_size)])
 
@@ -174,10 +165,7 @@ class ExtentAllocator:
             ticket, position, size = heappop(deferred)
             while deferred and deferred[0][:2] == (ticket, position + size):
                 size += heappop(deferred)[2]
-            if position < self._protected_size:
-                self._protected.append((position, size))
-            else:
-                self._backed.add_range(position, size)
+            self._backed.add_range(position, size)
             self.used_size -= size
 
     def get_spare_size(self) -> int:

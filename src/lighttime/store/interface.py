@@ -117,16 +117,6 @@ class Store(Protocol):
     def trim_free_extents(self) -> None:
         """Return spare storage to a disk that is filling. `commit` does so too."""
 
-    def get_payload_size(self) -> int:
-        """Return the size of the payload file."""
-
-    def protect_payloads(self, size: int) -> None:
-        """Neither allocate nor discard the first `size` bytes of the payload file.
-
-        A positive `size` must be set when `claim_extent` is allowed. A `size` of 0 ends the
-        protection, and so does an allocation that finds the disk full.
-        """
-
     def write_payload(self, position: int, data: Buffer, *, mirrored: bool) -> None:
         """Write inside an extent. `mirrored` data cannot be recomputed."""
 

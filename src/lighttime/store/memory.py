@@ -126,9 +126,6 @@ class MemoryStore:
     def get_payload_size(self) -> int:
         return len(self._payload)
 
-    def protect_payloads(self, size: int) -> None:
-        self._allocator.protect_prefix(size)
-
     def write_payload(self, position: int, data: Buffer, *, mirrored: bool) -> None:
         memoryview(self._payload)[position : position + len(data)] = data
 

@@ -81,9 +81,6 @@ class PayloadFile:
             ticket += 1  # recovery verifies the pieces until their removal is durable
         self._allocator.free_extent(position, size, ticket)
 
-    def protect_payloads(self, size: int) -> None:
-        self._allocator.protect_prefix(size)
-
     def list_used_extents(self) -> list[tuple[int, int]]:
         return self._allocator.list_used_extents()
 
