@@ -97,6 +97,7 @@ class NodeResolver:
         self._by_name = {node.name: index for index, node in enumerate(nodes)}
         self._by_number = {node.number: index for index, node in enumerate(nodes)}
         self._suggester = NameSuggester("node", self._by_name)
+        self._endpoints: dict[tuple[str, int], Endpoint] = {}  # by the arguments that gave them
 
     def find_node(self, reference: NodeReference) -> int:
         name = _normalize_name(reference)
@@ -112,7 +113,12 @@ class NodeResolver:
         self, reference: NodeReference, max_service: int = MAX_CLIENT_SERVICE
     ) -> Endpoint:
         """Resolve an ipn URI, "NAME:SERVICE" or a node, which means service 1."""
-        text = str(reference).strip()
+        key = str(reference).strip(), max_service
+        if key not in self._endpoints:
+            self._endpoints[key] = self._parse_endpoint(*key)
+        return self._endpoints[key]
+
+    def _parse_endpoint(self, text: str, max_service: int) -> Endpoint:
         separator = r"\." if text.lower().startswith("ipn:") else ":"
         if match := re.fullmatch(rf"(.+){separator}([0-9]{{1,20}})", text):
             if int(match[2]) > max_service:
