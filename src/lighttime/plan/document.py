@@ -20,6 +20,8 @@ from lighttime.plan.errors import InputError, group_messages
 KeyPath = tuple[str | int, ...]
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 _MAX_NAME_COMPARISONS: Final = 5000
+_SCALAR_TYPES: Final = (str, int, float)
+_STRUCT_TYPE: Final = msgspec.inspect.StructType
 
 
 class Unit(NamedTuple):
@@ -121,6 +123,8 @@ class Document:
     data: Any
     locate: Callable[[KeyPath], str]
     problems: list[str] = field(default_factory=list)
+    # The valid strings and numbers so far, by the `id` of their schema and their `repr`.
+    _scalars: dict[tuple[int, str], Any] = field(default_factory=dict, init=False, repr=False)
 
     def report_problem(self, key_path: KeyPath, message: str) -> None:
         self.problems.append(f"{self.locate(key_path)}: {message}")
@@ -162,15 +166,22 @@ class Document:
                 self.report_problem((*key_path, key), describe_unknown_name("key", key, schemas))
                 continue
             try:
-                values[field_names[key]] = self._convert_value(
-                    value, schemas[key], (*key_path, key)
-                )
+                values[field_names[key]] = self._convert_field(value, schemas[key], key_path, key)
             except (InputError, msgspec.ValidationError) as error:
                 self.report_problem((*key_path, key), f"{key}: {error}")
         for key, schema in schemas.items():
             if schema.required and key not in table:
                 self.report_problem(key_path, f"missing key {key!r}")
         return values
+
+    def _convert_field(self, value: Any, schema: FieldSchema, key_path: KeyPath, key: str) -> Any:
+        """As `_convert_value`, but convert each scalar once: the entries of a list repeat most."""
+        if not isinstance(value, _SCALAR_TYPES) or isinstance(schema.type_info, _STRUCT_TYPE):
+            return self._convert_value(value, schema, (*key_path, key))
+        scalar = id(schema), repr(value)
+        if scalar not in self._scalars:
+            self._scalars[scalar] = self._convert_value(value, schema, (*key_path, key))
+        return self._scalars[scalar]
 
     def _convert_value(self, value: Any, schema: FieldSchema, key_path: KeyPath) -> Any:
         match schema.type_info:
