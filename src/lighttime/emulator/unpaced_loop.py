@@ -158,7 +158,8 @@ class UnpacedLoop:
         end_time = self._end_time
         bound = event_time if event_time <= end_time else self._pacing_time
         wake_time = max(safe_time, min(event_time, end_time)) if safe_time <= end_time else NEVER
-        sync.report_times(bound, wake_time)
+        if sync.outbox.posts or not sync.clock.is_report_needless(bound):
+            sync.report_times(bound, wake_time)
         return event_time < min(safe_time, end_time + 1) and not (
             sync.node.has_crashed or self._is_blocked()
         )

@@ -19,7 +19,7 @@ from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.rounds import Round, Rounds
 from lighttime.emulator.sync.scheduler import UNREPORTED_COUNT, Schedule
-from lighttime.emulator.sync.table import GENERATION, IS_CLOSING
+from lighttime.emulator.sync.table import GENERATION, HAS_INPUT, IS_CLOSING
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import IntArray
 from lighttime.transport.event_loop import EventLoop
@@ -115,7 +115,9 @@ class HostExchange(MeshHandler):
             outbox.wake_blocking_receivers()
             return False
         if outbox.posts:
-            np.minimum.at(self._schedule.posted_times, outbox.posts[::2], outbox.posts[1::2])
+            receivers = np.array(outbox.posts[::2])
+            self._table.rows[receivers, HAS_INPUT] = 1
+            np.minimum.at(self._schedule.posted_times, receivers, outbox.posts[1::2])
             outbox.posts.clear()
         self._rounds.apply_round()
         return not self._unseen_hosts

@@ -87,7 +87,13 @@ class NodeClock(Sleeper):
         self.safe_time = 0
         self._report_state: memoryview = table.report_states[node:].data
         self._report_state_address: int = table.report_states[node:].ctypes.data
-        self._coordinator_address = self.get_row_address(table.coordinator)
+        self._report_arguments: tuple[object, ...] = (
+            self._rows_address,
+            self._address,
+            self._report_state_address,
+            self.get_row_address(table.coordinator),
+            self.wake_descriptor,
+        )
         self._slots_address: int = table.slots.ctypes.data
         self._wait_for_dispatch: Callable[..., int] = get_entry_point(wait_for_dispatch)
         self._submit_report: Callable[..., int] = get_entry_point(submit_report)
@@ -133,6 +139,13 @@ class NodeClock(Sleeper):
         safe_time: int = self.row[GRANT_SAFE_TIME]
         return max(self.safe_time, safe_time)
 
+    def is_report_needless(self, bound: int) -> bool:
+        """Return whether the node has only read frames since its last report.
+
+        The coordinator knows their times from the posts of their senders.
+        """
+        return not self._is_report_due and bound <= self._reported_bound
+
     def write_report(self, bound: int, wake_time: int, posts: list[int]) -> bool:
         """Report what has changed. `posts` has up to MAX_POST_COUNT (receiver, time) pairs.
 
@@ -158,7 +171,5 @@ class NodeClock(Sleeper):
         for index in range(len(posts)):
             row[REPORT_POSTS + index] = posts[index]
         self._is_report_due = False
-        self._submit_report(
-            self._report_state_address, self._coordinator_address, self.wake_descriptor
-        )
+        self._submit_report(*self._report_arguments)
         return True

@@ -21,7 +21,6 @@ from lighttime.emulator.sync.table import (
     GENERATION,
     GRANT_NUMBER,
     GRANT_SAFE_TIME,
-    HAS_INPUT,
     JOINING,
     MAX_SLOT_COUNT,
     REPORT_AWAITED,
@@ -140,11 +139,8 @@ def _await_generation(schedule: Schedule, wake_descriptor: int) -> None:
 
 @compile_inline_kernel
 def _write_grant(schedule: Schedule, node: int, row: int, safe_time: int) -> None:
-    posted_time = schedule.posted_times[node]
-    schedule.granted_times[node] = min(schedule.granted_times[node], posted_time)
-    if posted_time < NEVER:
-        schedule.posted_times[node] = NEVER
-        store_word(row + WORD_SIZE * HAS_INPUT, 1)
+    schedule.granted_times[node] = min(schedule.granted_times[node], schedule.posted_times[node])
+    schedule.posted_times[node] = NEVER
     store_word(row + WORD_SIZE * GRANT_SAFE_TIME, safe_time)
     exchange_word(row + WORD_SIZE * GRANT_NUMBER, load_word(row + WORD_SIZE * GRANT_NUMBER) + 1)
 

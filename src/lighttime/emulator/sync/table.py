@@ -18,7 +18,7 @@ WORD_SIZE: Final = 8
 
 # The first cache line of a row, which other processes write.
 WAIT_STATE: Final = 0  # one of the states in `wakeup`
-HAS_INPUT: Final = 1  # 1 if the node must read its sockets
+HAS_INPUT: Final = 1  # 1 if the node must read its sockets; senders set it before they post
 GRANT_NUMBER: Final = 2  # a report that has the latest one acknowledges all grants
 GRANT_SAFE_TIME: Final = 3
 SYNC_REQUEST: Final = 4  # 1 if a neighbor waits until this node has synced its store

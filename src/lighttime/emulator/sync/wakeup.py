@@ -17,13 +17,17 @@ from lighttime.emulator.sync.atomics import (
     declare_function,
     exchange_word,
     load_word,
+    pause_core,
     store_word,
 )
 from lighttime.emulator.sync.table import (
     GRANT_NUMBER,
+    HAS_INPUT,
     REPORT_AWAITED,
     REPORT_EMPTY,
     REPORT_FULL,
+    REPORT_POST_COUNT,
+    REPORT_POSTS,
     ROW_WIDTH,
     SOCKET_ADDRESS,
     SOCKET_ADDRESS_SIZE,
@@ -81,7 +85,7 @@ def wait_for_wake(row: int, spin_time: int, timeout: int) -> int:
     if spin_time and load_word(row) != NOTIFIED:
         deadline = read_monotonic_time(row) + spin_time
         while load_word(row) != NOTIFIED and read_monotonic_time(row) < deadline:
-            pass  # `sched_yield` would give a whole time slice to any other busy process
+            pause_core()  # `sched_yield` would give a whole time slice to any other busy process
     if timeout:
         begin_sleep(row)
         timespec = row + _TIMESPEC_OFFSET
@@ -104,8 +108,19 @@ def begin_poll(row: int) -> bool:
 
 
 @compile_kernel
-def submit_report(state: int, coordinator_row: int, wake_descriptor: int) -> None:
-    """Hand over the report whose entry of `report_states` has the address `state`."""
+def submit_report(
+    rows: int, row: int, state: int, coordinator_row: int, wake_descriptor: int
+) -> None:
+    """Hand over the report in `row`, whose entry of `report_states` has the address `state`.
+
+    `rows` is the address of the first row. A receiver of the posts that is not asleep reads them
+    while the coordinator computes its grant.
+    """
+    posts = row + WORD_SIZE * REPORT_POSTS
+    for index in range(load_word(row + WORD_SIZE * REPORT_POST_COUNT)):
+        receiver_row = rows + WORD_SIZE * ROW_WIDTH * load_word(posts + 2 * WORD_SIZE * index)
+        store_word(receiver_row + WORD_SIZE * HAS_INPUT, 1)
+        compare_exchange_word(receiver_row, _AWAKE, NOTIFIED)
     store_word(state, REPORT_FULL)
     wake_process(coordinator_row, wake_descriptor)
 
@@ -123,5 +138,5 @@ def warm_up() -> None:
     begin_poll(row)
     wait_for_wake(row, 0, 0)
     wake_process(row, -1)
-    submit_report(row + WORD_SIZE, row, -1)
+    submit_report(row, row, row + WORD_SIZE, row, -1)
     await_empty_report(row + WORD_SIZE)
