@@ -32,6 +32,7 @@ from lighttime.emulator.sync.table import (
     ROW_WIDTH,
     SLOT_CORE,
     SLOT_OWNER,
+    SLOT_TIME,
     SLOT_WIDTH,
     WAIT_START_TIME,
     WORD_SIZE,
@@ -53,6 +54,9 @@ _HUB_PERIOD: Final = 1_000_000  # a node that waits again within this time is li
 _STEAL_DELAY: Final = 2_000  # for this long, a queued node is left to the slot that it last owned
 _FILL_DELAY: Final = 3_000  # and for this long, to all idle owners
 _HUB_DELAY: Final = 4_000  # a hub polls this long before it gives up its core
+START_TIMEOUT: Final = 80_000  # an owner that has not run by then waits behind another task
+_BLOCKED_TIME: Final = 1_000_000  # for this long, its core is left to that task
+_BLOCKED: Final = -1  # the owner of such a slot
 _AFFINITY_WINDOW: Final = 64  # the number of entries among which a slot looks for such a node
 _PAUSE_COUNT: Final = 8
 _SLOT_SIZE: Final = WORD_SIZE * SLOT_WIDTH
@@ -115,10 +119,11 @@ def _claim_entry(slots: int, address: int, entry: int) -> bool:
 
 
 @compile_kernel
-def _pass_slot(slots: int, number: int, node: int, wake_descriptor: int) -> None:
+def _pass_slot(slots: int, number: int, node: int, now: int, wake_descriptor: int) -> None:
     """Make `node` the owner of slot `number`, and wake it."""
     row, slot = slots - node, slots + _SLOT_SIZE * number
     store_word(row + WORD_SIZE * LAST_SLOT, number)
+    store_word(slot + WORD_SIZE * SLOT_TIME, now)
     exchange_word(slot + WORD_SIZE * SLOT_OWNER, node)
     _set_affinity(load_word(row + WORD_SIZE * PID), _MASK_SIZE, slot + WORD_SIZE * SLOT_CORE)
     store_word(row + WORD_SIZE * IS_BOUND, 1)
@@ -138,13 +143,40 @@ def fill_slots(slots: int, wake_descriptor: int) -> None:
             now = read_monotonic_time(slots - WORD_SIZE * ROW_WIDTH)
             deadline = deadline or now + _FILL_DELAY  # owners that poll are faster
             if now >= deadline and _claim_entry(slots, address, entry):
-                _pass_slot(slots, number, entry >> _SLOT_BITS, wake_descriptor)
+                _pass_slot(slots, number, entry >> _SLOT_BITS, now, wake_descriptor)
     while not open_count:
         address, entry = _find_entry(slots, 1)
         if not entry:
             return
         if _claim_entry(slots, address, entry):
             wake_process(slots - (entry >> _SLOT_BITS), wake_descriptor)
+
+
+@compile_kernel
+def revoke_delayed_slot(slots: int, now: int) -> int:
+    """Return the row of an owner that has not started in time and is QUEUED again, or 0.
+
+    The kernel cannot move a bound process, so all nodes would wait for the time slice of the task
+    that has its core, such as a store's thread. At most half of the slots are blocked.
+    """
+    open_count = load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT)
+    delayed_slot = delayed_row = blocked_count = 0
+    for slot in range(slots + _SLOT_SIZE, slots + _SLOT_SIZE * (open_count + 1), _SLOT_SIZE):
+        owner = load_word(slot + WORD_SIZE * SLOT_OWNER)
+        age = now - load_word(slot + WORD_SIZE * SLOT_TIME)
+        if owner == _BLOCKED and age > _BLOCKED_TIME:
+            store_word(slot + WORD_SIZE * SLOT_OWNER, 0)
+        elif owner == _BLOCKED:
+            blocked_count += 1
+        elif owner and age > START_TIMEOUT and load_word(slots - owner + WORD_SIZE * IS_BOUND):
+            delayed_slot, delayed_row = slot, slots - owner
+    if not delayed_row or blocked_count >= open_count // 2:
+        return 0
+    if compare_exchange_word(delayed_row, NOTIFIED, QUEUED) != NOTIFIED:
+        return 0
+    store_word(delayed_slot + WORD_SIZE * SLOT_TIME, now)
+    compare_exchange_word(delayed_slot + WORD_SIZE * SLOT_OWNER, slots - delayed_row, _BLOCKED)
+    return delayed_row
 
 
 @compile_kernel
@@ -170,7 +202,7 @@ def _poll_queue(slots: int, row: int, wake_descriptor: int) -> None:
             is_due = now >= empty_time + (_HUB_DELAY if is_hub else delay)
             if is_due and _claim_entry(slots, address, entry):
                 begin_sleep(row)  # or else a grant would make it run beside the new owner
-                _pass_slot(slots, number, entry >> _SLOT_BITS, wake_descriptor)
+                _pass_slot(slots, number, entry >> _SLOT_BITS, now, wake_descriptor)
                 return
         elif is_open and now <= start + _POLL_TIME:
             empty_time = now

@@ -6,8 +6,10 @@ import numpy as np
 
 from lighttime.emulator.sync.atomics import exchange_word, load_word, store_word
 from lighttime.emulator.sync.dispatch import (
+    START_TIMEOUT,
     fill_slots,
     mark_queued,
+    revoke_delayed_slot,
     write_queue_entry,
     write_queue_length,
 )
@@ -23,6 +25,7 @@ from lighttime.emulator.sync.table import (
     GRANT_SAFE_TIME,
     JOINING,
     MAX_SLOT_COUNT,
+    OPEN_SLOT_COUNT,
     REPORT_AWAITED,
     REPORT_BOUND,
     REPORT_EMPTY,
@@ -52,6 +55,7 @@ _QUEUE_LENGTH: Final = 6
 _ANNOUNCED_GENERATION: Final = 7
 _NODE_MASK: Final = (1 << 20) - 1
 _ROW_SIZE: Final = WORD_SIZE * ROW_WIDTH
+_SLOT_CHECK_PERIOD: Final = START_TIMEOUT // 4
 
 
 class Schedule(NamedTuple):
@@ -208,6 +212,19 @@ def _grant_safe_times(schedule: Schedule, graph: ContactGraph, wake_descriptor: 
     schedule.counters[PASS_COUNT] += 1
 
 
+@compile_inline_kernel
+def _requeue_delayed_node(schedule: Schedule, slots: int, now: int) -> bool:
+    """Return whether a node has lost its slot. The next pass publishes it as the first entry."""
+    queue, length = schedule.queue, schedule.counters[_QUEUE_LENGTH]
+    row = revoke_delayed_slot(slots, now) if length < len(queue) else 0
+    if row:
+        for index in range(length, 0, -1):
+            queue[index] = queue[index - 1]
+        queue[0] = (row - np.int64(schedule.rows.ctypes.data)) // _ROW_SIZE
+        schedule.counters[_QUEUE_LENGTH] = length + 1
+    return row != 0
+
+
 @compile_kernel
 def run_scheduler(
     schedule: Schedule, graph: ContactGraph, wake_descriptor: int, spin_time: int, duration: int
@@ -215,22 +232,37 @@ def run_scheduler(
     """Answer reports for `duration` wall nanoseconds, but at least once."""
     header, counters = schedule.header, schedule.counters
     row = int(np.int64(schedule.rows.ctypes.data)) + _ROW_SIZE * (len(schedule.rows) - 1)
-    deadline = read_monotonic_time(row) + duration
-    is_outdated = True
+    slots = row + _ROW_SIZE
+    now = pass_time = check_time = read_monotonic_time(row)
+    deadline = now + duration
+    is_outdated, is_open = True, False
     while True:
-        if _take_reports(schedule, wake_descriptor) or is_outdated:
+        has_pass = _take_reports(schedule, wake_descriptor) or is_outdated
+        if has_pass:
             is_outdated = False
             if counters[UNREPORTED_COUNT] or counters[_ANNOUNCED_GENERATION] < header[GENERATION]:
                 _await_generation(schedule, wake_descriptor)
-            if not counters[UNREPORTED_COUNT] and header[GENERATION] == counters[OPEN_GENERATION]:
+            is_open = header[GENERATION] == counters[OPEN_GENERATION]
+            is_open = is_open and not counters[UNREPORTED_COUNT]
+            if is_open:
                 _grant_safe_times(schedule, graph, wake_descriptor)
             else:
                 counters[BUSY_COUNT] = 0
-        fill_slots(row + _ROW_SIZE, wake_descriptor)
-        timeout = deadline - read_monotonic_time(row)
-        if timeout <= 0:
+        fill_slots(slots, wake_descriptor)
+        now = read_monotonic_time(row)
+        pass_time = now if has_pass else pass_time
+        has_slots = is_open and load_word(slots + WORD_SIZE * OPEN_SLOT_COUNT) > 0
+        if has_slots and now >= check_time:
+            is_outdated = _requeue_delayed_node(schedule, slots, now)
+            if is_outdated:
+                continue
+            check_time = now + _SLOT_CHECK_PERIOD
+        if now >= deadline:
             return
-        wait_for_wake(row, spin_time, timeout)
+        if has_slots and now < pass_time + spin_time:
+            wait_for_wake(row, _SLOT_CHECK_PERIOD, 0)
+        else:
+            wait_for_wake(row, 0 if has_slots else spin_time, deadline - now)
 
 
 def warm_up() -> None:

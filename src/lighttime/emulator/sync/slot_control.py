@@ -76,7 +76,7 @@ class SlotControl:
             self._generation = int(header[GENERATION])
             slots[1:, SLOT_OWNER] = 0
         previous_count = int(slots[0, OPEN_SLOT_COUNT])
-        own_count = int(np.count_nonzero(slots[1:, SLOT_OWNER])) if previous_count else busy_count
+        own_count = int((slots[1:, SLOT_OWNER] > 0).sum()) if previous_count else busy_count
         other_count = max(0, runnable_count - own_count - 1)
         header[CAN_SPIN] = self._may_spin and other_count + 1 < (os.cpu_count() or 1) * 3 // 4
         self._other_counts.append(other_count)

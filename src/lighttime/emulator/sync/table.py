@@ -64,7 +64,8 @@ _ARRAY_COUNT: Final = 5
 # Columns of `SyncTable.slots`; see `dispatch`. Slot numbers start at 1.
 MAX_SLOT_COUNT: Final = 256
 CORE_MASK_WIDTH: Final = 16
-SLOT_OWNER: Final = 0
+SLOT_OWNER: Final = 0  # negative while another task is presumed to have the core
+SLOT_TIME: Final = 1  # the wall time at which the owner changed
 SLOT_CORE: Final = 16  # a `cpu_set_t`
 SLOT_WIDTH: Final = SLOT_CORE + CORE_MASK_WIDTH
 # Columns of its row 0.
