@@ -32,7 +32,7 @@ from lighttime.transport.event_loop import EventLoop
 
 # All in wall nanoseconds.
 _STATUS_PERIOD: Final = 20 * MILLISECOND
-_SPIN_TIME: Final = 200_000
+_SPIN_TIME: Final = MILLISECOND
 _NETWORK_POLL_PERIOD: Final = 100_000
 
 
