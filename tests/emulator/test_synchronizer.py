@@ -17,6 +17,7 @@ from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.sync.table import HAS_INPUT, IS_CLOSING
 from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.plan.constants import BULK, CONTROL, SECOND
+from lighttime.protocol.range_vectors import create_range
 from lighttime.protocol.ltp.messages import Batch
 from tests.support.local_nodes import run_until_output, start_local_nodes
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -30,7 +31,7 @@ def start_line(**options):
 
 
 def emit_frame(sync, time_s, priority=BULK):
-    batch = Batch(1, priority, 0, [0, 1], None)
+    batch = Batch(1, priority, 0, create_range(0, 1), None)
     sync.node.outbox.append((1, Frame(time_s * SECOND, 0, 0, 0, 0, 0, 1, batch), None))
     sync.collect_frames()
 

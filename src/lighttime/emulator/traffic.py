@@ -21,7 +21,7 @@ from lighttime.emulator.int_column import IntColumn
 from lighttime.emulator.payloads import Payloads
 from lighttime.ledger.schema import QUEUED_NEW, REFUSED_DOWN, REFUSED_STORAGE
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
-from lighttime.plan.cursor import compute_volume
+from lighttime.plan.cursor import compute_airtime, compute_volume
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.fragments import get_endpoint_capacity
 from lighttime.plan.model import Flow, Plan
@@ -29,6 +29,7 @@ from lighttime.protocol.agent import Agent
 from lighttime.protocol.custody.classes import SOURCE_CLASS
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.forwarding.forwarder import MIN_SLACK_PERIODS
+from lighttime.protocol.forwarding.planned_queue import PlannedQueue
 from lighttime.protocol.timers import Scheduler, Timer, round_up
 
 # A flow defers at most this many bytes, or 1/n of the node's backlog if that is more.
@@ -54,6 +55,8 @@ class OutboundWindows:
         rates = plan.contacts.rate[rows]
         volume = compute_volume(MAX_DEFERRED_AIRTIME, int(rates.min()) if len(rates) else 0)
         self.dispatch_size = min(MAX_DISPATCH_SIZE, max(MIN_DISPATCH_SIZE, volume))
+        # An upper bound, in bit/s, of what all links send together.
+        self.peak_rate: int = max(1, len(links) * int(rates.max(initial=0)))
         joints = np.flatnonzero(starts[1:] == ends[:-1])
         self._starts = IntColumn(np.append(np.sort(np.delete(starts, joints + 1)), NEVER))
         self._ends = IntColumn(np.append(np.sort(np.delete(ends, joints)), NEVER))
@@ -127,7 +130,11 @@ class FlowSource(Timer):
         self._total_count: int = flow.count_submissions(agent.context.plan.end)
         self._recorded_count = agent.journal.get_counter(self._cursor_name)
         self._decided_count = self._recorded_count
-        self._decisions: list[tuple[int, int]] = []  # (count, _ACCEPTED or REFUSED_*)
+        # The unrecorded decisions up to the latest refusal: (count, _ACCEPTED or REFUSED_*).
+        self._decisions: list[tuple[int, int]] = []
+        self._accepted_count = 0  # of those after it
+        self._last_range: BundleRange | None = None  # until it is dispatched
+        self._backlog_end = 0  # until then, its next bundle would wait behind others
         self._is_retrying = False
         self._retry_reason = REFUSED_STORAGE
         key = (flow.destination.node, flow.priority, index if agent.context.plan.policies else -1)
@@ -152,7 +159,8 @@ class FlowSource(Timer):
 
     def accept(self, count: int) -> None:
         self._agent.custodian.budget.add_usage(SOURCE_CLASS, self.measure_charge(count))
-        self._add_decision(count, _ACCEPTED)
+        self._decided_count += count
+        self._accepted_count += count
 
     def submit_due(self, until: int, now: int) -> None:
         """Decide the submissions up to `until`; a refusal covers all equal ones up to `now`."""
@@ -164,7 +172,7 @@ class FlowSource(Timer):
             if admissible_count:
                 self.accept(count)
             elif self._is_listed:
-                self._add_decision(1, REFUSED_STORAGE)
+                self._add_refusal(1, REFUSED_STORAGE)
             else:
                 self.refuse_due(now, REFUSED_STORAGE)
                 return
@@ -175,7 +183,7 @@ class FlowSource(Timer):
             self._is_retrying = True
             self._retry_reason = reason
         else:
-            self._add_decision(self.count_due(now), reason)
+            self._add_refusal(self.count_due(now), reason)
 
     def fire(self) -> None:
         if self._is_retrying:
@@ -187,7 +195,7 @@ class FlowSource(Timer):
         self._schedule_dispatch()
 
     def apply_plan_update(self) -> None:
-        self._outlook.deadline = 0
+        self._outlook.deadline = self._backlog_end = 0
         limit = self._agent.custodian.get_fragment_limit(self.index)
         if limit != self._fragment_limit:
             self.record_decisions()  # these are charged with the earlier fragments
@@ -208,49 +216,74 @@ class FlowSource(Timer):
     def abandon_retries(self, until: int) -> None:
         """Refuse the undecided submissions up to `until` for good."""
         self._is_retrying = False
-        self._add_decision(self.count_due(until), self._retry_reason)
+        self._add_refusal(self.count_due(until), self._retry_reason)
 
     def record_decisions(self) -> None:
-        agent = self._agent
+        if self._recorded_count == self._decided_count:
+            return
         for count, outcome in self._decisions:
-            first = self._recorded_count
-            self._recorded_count += count
             if outcome == _ACCEPTED:
-                self._store_submissions(first, count)
-                continue
-            for fragments, sequence, group_count in self._submissions.list_groups(first, count):
-                agent.admission.refuse_submissions(fragments[0], sequence, group_count, outcome)
-        if self._decisions:
-            self._decisions = []
-            agent.journal.set_value(self._cursor_name, (self._recorded_count,))
+                self._store_submissions(count)
+            else:
+                self._record_refusals(count, outcome)
+        self._decisions.clear()
+        if self._accepted_count:
+            self._store_submissions(self._accepted_count)
+            self._accepted_count = 0
+        self._agent.journal.set_value(self._cursor_name, (self._recorded_count,))
 
-    def _store_submissions(self, first: int, count: int) -> None:
-        agent = self._agent
+    def update_outlook(self) -> None:
+        """Note what the route of the range that has just been dispatched permits."""
+        bundle_range, self._last_range = self._last_range, None
+        if bundle_range is None:
+            return
+        deadline = self._agent.forwarder.find_flush_deadline(bundle_range)
+        self._outlook.has_route, self._outlook.deadline = deadline >= 0, deadline
+        queue, self._backlog_end = bundle_range.owner, 0
+        # A listed submission may have a shorter lifetime. With deadline 0, it has a reservation.
+        if deadline > 0 and not self._is_listed and isinstance(queue, PlannedQueue):
+            is_in_order = queue.is_complete and not queue.is_overloaded
+            if is_in_order and queue.get_last_range() is bundle_range:
+                # The last block is formed when it starts, so only half of the backlog counts.
+                airtime = compute_airtime(queue.size // 2, self._traffic.windows.peak_rate)
+                self._backlog_end = self._agent.context.now + airtime
+
+    def _record_refusals(self, count: int, reason: int) -> None:
+        first = self._recorded_count
+        self._recorded_count += count
+        for fragments, sequence, group_count in self._submissions.list_groups(first, count):
+            self._agent.admission.refuse_submissions(fragments[0], sequence, group_count, reason)
+
+    def _store_submissions(self, count: int) -> None:
+        agent, first, ranges = self._agent, self._recorded_count, self._traffic.stored_ranges
+        self._recorded_count += count
         charge = self._submissions.measure_charge(first, count)
         agent.custodian.budget.add_usage(SOURCE_CLASS, -charge)
-        ranges: list[BundleRange] = []
         for fragments, sequence, group_count in self._submissions.list_shared_groups(first, count):
             self._traffic.payloads.create_bundles(fragments, sequence, group_count, None)
             ranges += agent.admission.accept_submissions(fragments, sequence, group_count)
-        self._traffic.add_ranges(ranges, self._outlook)
+        self._last_range = ranges[-1]
+        self._traffic.storing_sources.append(self)
 
-    def _add_decision(self, count: int, outcome: int) -> None:
-        if count:
-            self._decided_count += count
-            if self._decisions and self._decisions[-1][1] == outcome:
-                count += self._decisions.pop()[0]
-            self._decisions.append((count, outcome))
+    def _add_refusal(self, count: int, reason: int) -> None:
+        if not count:
+            return
+        self._decided_count += count
+        if self._accepted_count:
+            self._decisions.append((self._accepted_count, _ACCEPTED))
+            self._accepted_count = 0
+        elif self._decisions and self._decisions[-1][1] == reason:
+            count += self._decisions.pop()[0]
+        self._decisions.append((count, reason))
 
     def _find_deferral_end(self, created: int) -> int:
-        windows = self._traffic.windows
-        period: int = self._agent.context.settings.ltp.aggregation_time
+        windows, period = self._traffic.windows, self._traffic.period
         time = min(windows.find_dispatch_time(created, period), created + self._max_deferral)
         size = max(MAX_DISPATCH_SIZE, self._agent.custodian.budget.used // BACKLOG_DIVISOR)
         time = min(time, self._find_accumulation_time(size))
         if self._outlook.has_route:
-            deadline = min(
-                self._outlook.deadline, self._find_accumulation_time(windows.dispatch_size)
-            )
+            deadline = max(self._outlook.deadline, self._backlog_end)
+            deadline = min(deadline, self._find_accumulation_time(windows.dispatch_size))
             if deadline < time:
                 time = min(time, max(deadline, windows.find_dispatch_time(created, 0)))
         return time
@@ -279,8 +312,9 @@ class Traffic(Timer):
         self.agent = agent
         self.outlooks: dict[tuple[int, int, int], RouteOutlook] = {}
         self._source_timers = Scheduler(0)
-        self._ranges: list[BundleRange] = []  # stored, and not yet dispatched
-        self._last_ranges: dict[RouteOutlook, BundleRange] = {}
+        self.stored_ranges: list[BundleRange] = []  # not yet dispatched
+        self.storing_sources: list[FlowSource] = []  # of those ranges
+        self.period: int = context.settings.ltp.aggregation_time
         self.payloads = payloads
         self.windows = OutboundWindows(context.plan, context.node)
         self.next_time = NEVER  # `submit_due` has no effect before this time
@@ -298,10 +332,6 @@ class Traffic(Timer):
     def schedule_source(self, source: FlowSource, time: int) -> None:
         self._source_timers.set_timer(source, time)
         self.agent.context.advance_timer(self, time)
-
-    def add_ranges(self, ranges: list[BundleRange], outlook: RouteOutlook) -> None:
-        self._ranges += ranges
-        self._last_ranges[outlook] = ranges[-1]
 
     def fire(self) -> None:
         context = self.agent.context
@@ -348,6 +378,7 @@ class Traffic(Timer):
     def reload_flows(self) -> None:
         """Follow the flows and settings of the context, after `apply_plan_update`."""
         plan = self.agent.context.plan
+        self.period = self.agent.context.settings.ltp.aggregation_time
         self._heap, self.next_time = [], NEVER
         self._index_bits = len(plan.flows).bit_length()
         for index in get_flow_table(plan).list_source_flows(self.agent.context.node):
@@ -373,12 +404,11 @@ class Traffic(Timer):
         self._dispatch_ranges()
 
     def _dispatch_ranges(self) -> None:
-        self.agent.dispatch_ranges(self._ranges, QUEUED_NEW)
-        for outlook, bundle_range in self._last_ranges.items():
-            deadline = self.agent.forwarder.find_flush_deadline(bundle_range)
-            outlook.has_route, outlook.deadline = deadline >= 0, deadline
-        self._ranges = []
-        self._last_ranges.clear()
+        self.agent.dispatch_ranges(self.stored_ranges, QUEUED_NEW)
+        for source in self.storing_sources:
+            source.update_outlook()
+        self.stored_ranges.clear()
+        self.storing_sources.clear()
 
 
 def _submit_in_order(sources: list[FlowSource], now: int) -> None:

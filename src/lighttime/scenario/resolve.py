@@ -1,5 +1,6 @@
 """Resolution of a scenario and the run options into a `RunConfig`."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
@@ -12,6 +13,7 @@ from lighttime.plan.fragments import FRAGMENT_LIMITS_TABLE
 from lighttime.plan.input_buffers import assign_input_buffers
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.overrides import get_flow_settings, get_node_settings
+from lighttime.plan.priority_changes import PriorityChange, PriorityTable
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings, validate_settings
 from lighttime.plan.submissions import scale_traffic
@@ -45,13 +47,15 @@ from lighttime.scenario.intervals import (
     subtract_contacts,
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
-from lighttime.scenario.products import change_products
+from lighttime.scenario.products import change_products, list_priority_changes
 from lighttime.scenario.revisions import find_believed_contacts, merge_revisions
 from lighttime.scenario.run_config import Crash, PayloadMode, PlanRevision, RunConfig
 from lighttime.scenario.traffic_limit import check_traffic_limit
 from lighttime.scenario.usable_time import restore_schedule
 from lighttime.solvers.route_samples import limit_fragment_sizes
 from lighttime.solvers.tables import build_routing_tables
+
+TableBuilder = Callable[[Plan, Settings], dict[str, IntArray]]
 
 
 def resolve_plan(
@@ -131,13 +135,13 @@ def _merge_crashes(crashes: list[Crash], plan_end: int) -> list[Crash]:
 
 
 def _plan_first_revision(
-    scenario: Scenario, plan: Plan, settings: Settings
+    scenario: Scenario, plan: Plan, settings: Settings, build_tables: TableBuilder
 ) -> tuple[Plan, dict[str, IntArray]]:
     """Return `plan` with its fragment sizes, and the routing tables of its first revision."""
     raise_problems(check_traffic_limit(scenario, plan, settings))
     revisions = scenario.revisions
     first_plan = replace(plan, contacts=revisions[0].contacts) if revisions else plan
-    tables = build_routing_tables(first_plan, settings)
+    tables = build_tables(first_plan, settings)
     plan = replace(plan, flows=limit_fragment_sizes(first_plan, settings, tables))
     plan = choose_backlog_fragments(scenario, plan, settings)
     raise_problems(check_traffic_limit(scenario, plan, settings))  # with the routes' fragment sizes
@@ -145,11 +149,15 @@ def _plan_first_revision(
 
 
 def _plan_revision(
-    scenario: Scenario, plan: Plan, settings: Settings, revision: PlanRevision
+    scenario: Scenario,
+    plan: Plan,
+    settings: Settings,
+    revision: PlanRevision,
+    build_tables: TableBuilder,
 ) -> PlanRevision:
     """Return a later `revision` with its routing tables and fragment sizes."""
     revised_plan = replace(plan, contacts=revision.contacts)
-    tables = build_routing_tables(revised_plan, settings)
+    tables = build_tables(revised_plan, settings)
     flows = limit_fragment_sizes(revised_plan, settings, tables)
     raise_problems(check_traffic_limit(scenario, replace(plan, flows=flows), settings))
     tables[FRAGMENT_LIMITS_TABLE] = np.array([flow.max_fragment_size for flow in flows], np.int64)
@@ -167,7 +175,20 @@ def _resolve_branch(
     differences = subtract_contacts(radio, base_radio), subtract_contacts(base_radio, radio)
     is_past_edited = any((table.start < source.time).any() for table in differences)
     known_radio = radio if is_past_edited else base_radio
-    return ResolvedBranch(source, known_radio, later_settings, number_loss_links(base))
+    changes = list_priority_changes(source.flows, source.change.products, source.time)
+    return ResolvedBranch(source, known_radio, later_settings, number_loss_links(base), changes)
+
+
+def _remove_reservations(revision: PlanRevision, changes: list[PriorityChange]) -> PlanRevision:
+    """Return `revision` without the paths that were planned for the former priorities."""
+    table = revision.routing_tables.get("reservations")
+    if table is None or not changes:
+        return revision
+    priorities = PriorityTable(changes)
+    keys = table[1:3].T.tolist()
+    is_kept = [priorities.find_priority(stream, number, -1)[0] < 0 for stream, number in keys]
+    tables = revision.routing_tables | {"reservations": table.compress(is_kept, axis=1)}
+    return structs.replace(revision, routing_tables=tables)
 
 
 def build_run_config(
@@ -180,8 +201,13 @@ def build_run_config(
     speed: float | None = None,
     load: float = 1.0,
     fast_forward: int = 0,
+    build_tables: TableBuilder | None = None,
 ) -> RunConfig:
-    """Resolve `scenario`. `settings` and `seed` replace its own; `duration` is in nanoseconds."""
+    """Resolve `scenario`. `settings` and `seed` replace its own; `duration` is in nanoseconds.
+
+    `build_tables` replaces `build_routing_tables`, for example with a cache.
+    """
+    build_tables = build_tables or build_routing_tables
     settings = settings or scenario.settings
     seed = scenario.seed if seed is None else seed
     if not isinstance(seed, int | np.integer):
@@ -208,7 +234,7 @@ def build_run_config(
     if source and not source.time:
         source = structs.replace(source, flows=plan.flows)
         plan = replace(plan, flows=change_products(plan.flows, source.change.products, 0))
-    plan, routing_tables = _plan_first_revision(scenario, plan, settings)
+    plan, routing_tables = _plan_first_revision(scenario, plan, settings, build_tables)
     if source:
         source = structs.replace(source, flows=plan.flows) if source.time else source
         branch = _resolve_branch(scenario, source, settings, radio)
@@ -220,9 +246,10 @@ def build_run_config(
         plan = replace(plan, flows=change_products(plan.flows, source.change.products, source.time))
     for revision in scenario.revisions[1:]:
         if branch and revision.time >= branch.source.time:
-            revisions.append(_plan_revision(scenario, plan, branch.settings, revision))
+            planned = _plan_revision(scenario, plan, branch.settings, revision, build_tables)
+            revisions.append(_remove_reservations(planned, branch.priority_changes))
         else:
-            revisions.append(_plan_revision(scenario, first_plan, settings, revision))
+            revisions.append(_plan_revision(scenario, first_plan, settings, revision, build_tables))
     raise_problems(check_backlog_storage(scenario, plan, settings))
     raise_problems(check_backlog_deadlock(scenario, plan, settings))
     return RunConfig(
