@@ -4,6 +4,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 from lighttime.emulator.sync import slot_control
@@ -21,15 +22,17 @@ from lighttime.emulator.sync.table import (
     GRANT_NUMBER,
     GRANT_SAFE_TIME,
     HAS_INPUT,
+    IS_BOUND,
     LAST_SLOT,
     OPEN_SLOT_COUNT,
     SLOT_CORE,
     SLOT_COUNT,
     SLOT_OWNER,
+    SLOT_TIME,
     WAIT_STATE,
     SyncTable,
 )
-from lighttime.emulator.sync.wakeup import IN_FUTEX, QUEUED
+from lighttime.emulator.sync.wakeup import IN_FUTEX, NOTIFIED, QUEUED
 from lighttime.plan.constants import SECOND, UNLIMITED
 from tests.support.local_nodes import start_local_nodes
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -126,6 +129,40 @@ def test_queued_node_gets_later_safe_times_and_its_new_frames_count_until_it_rep
     assert table.promised_times[1] == 12 * SECOND
     report_wake_time(queued_line, 1, 400, 900)
     assert table.promised_times[1] == 400 * SECOND
+
+
+def test_node_that_does_not_start_on_its_core_moves_to_another_slot(queued_line):
+    table = queued_line.table
+    mask = slot_control.build_core_mask(list(os.sched_getaffinity(0)))
+    table.slots[:3, SLOT_CORE : SLOT_CORE + CORE_MASK_WIDTH] = mask
+    table.slots[0, [SLOT_COUNT, OPEN_SLOT_COUNT]] = 2
+    table.slots[1, SLOT_OWNER] = 0
+    for node, time_s, wake_time_s in [(0, 500, 900), (2, 500, 900), (1, 11, 11)]:
+        report_wake_time(queued_line, node, time_s, wake_time_s)
+    assert table.rows[1, [LAST_SLOT, WAIT_STATE]].tolist() == [1, NOTIFIED]
+
+    def run_scheduler_after(slot_age):
+        table.slots[1:3, SLOT_TIME] = time.monotonic_ns() - np.array(slot_age) * SECOND
+        queued_line.run_scheduler()
+        return int(table.rows[1, LAST_SLOT]), np.sign(table.slots[1:3, SLOT_OWNER]).tolist()
+
+    assert run_scheduler_after([-60, 0]) == (1, [1, 0])
+    table.rows[1, IS_BOUND] = 0  # it has started
+    assert run_scheduler_after([1, 0]) == (1, [1, 0])
+    table.rows[1, IS_BOUND] = 1
+    assert run_scheduler_after([1, 0])[0] == 2
+    table.slots[1, SLOT_OWNER] = -1  # blocked, even if this process was delayed meanwhile
+    assert run_scheduler_after([-60, 1]) == (2, [-1, 1])  # only half of the slots are blocked
+    assert run_scheduler_after([1, -60]) == (2, [0, 1])
+
+
+@pytest.mark.parametrize(("state", "expected_state"), [(0, NOTIFIED), (IN_FUTEX, IN_FUTEX)])
+def test_report_notifies_a_receiver_unless_it_sleeps(queued_line, state, expected_state):
+    table, sync = queued_line.table, queued_line.syncs[0]
+    table.rows[1, [WAIT_STATE, HAS_INPUT]] = state, 0
+    sync.outbox.posts += [1, 12 * SECOND]
+    sync.report_times(500 * SECOND, 900 * SECOND)
+    assert table.rows[1, [WAIT_STATE, HAS_INPUT]].tolist() == [expected_state, 1]
 
 
 @pytest.fixture

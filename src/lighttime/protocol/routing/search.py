@@ -23,6 +23,7 @@ _NO_RESTRICTIONS: Final = view_read_only(np.empty((0, 2), dtype=np.int64))
 _WORKSPACE: Final = np.empty((32768, WORKSPACE_WIDTH), dtype=np.int64)
 # A process with this many routers keeps the workspace of cost tables; a node process does not.
 _MIN_WORKSPACE_USER_COUNT: Final = 32
+_MIN_NUMPY_SORT_COUNT: Final = 128  # restrictions; NumPy's calls take as long as sorting these
 
 
 def get_node_key(node: int) -> int:
@@ -38,10 +39,19 @@ def get_first_hop_key(node: int) -> int:
 def _encode_restrictions(ready_times: dict[int, int]) -> IntArray:
     """Return read-only rows of (key, time), by ascending key."""
     writer = BytesWriter()
-    for key in sorted(ready_times):
-        write_i64_le(writer, key)
-        write_i64_le(writer, ready_times[key])
-    return np.ndarray((len(ready_times), 2), _LITTLE_ENDIAN_INT64, writer.getvalue())
+    is_long = len(ready_times) >= _MIN_NUMPY_SORT_COUNT
+    if is_long:
+        for key, time in ready_times.items():
+            write_i64_le(writer, key)
+            write_i64_le(writer, time)
+    else:
+        for key in sorted(ready_times):
+            write_i64_le(writer, key)
+            write_i64_le(writer, ready_times[key])
+    rows: IntArray = np.ndarray((len(ready_times), 2), _LITTLE_ENDIAN_INT64, writer.getvalue())
+    if is_long:  # a backlog adds ascending runs of windows, which a stable sort merges
+        rows = view_read_only(rows.take(rows[:, 0].argsort(kind="stable"), axis=0))
+    return rows
 
 
 @mypyc_attr(weakrefs=True)
