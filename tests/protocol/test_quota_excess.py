@@ -1,6 +1,4 @@
-"""A product may exceed its quota, so that one relay receives all of it."""
-
-import pytest
+"""A product exceeds its quota only if the quotas cannot carry the whole forecast."""
 
 from tests.protocol.test_incomplete_products import sum_delivered_bytes
 from tests.protocol.test_stalls import replay_audited
@@ -16,7 +14,6 @@ LINKS = [
 ]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/quota-excess-loses-product.md")
 def test_excess_over_a_quota_loses_no_product_of_a_feasible_plan():
     contacts = []
     for sender, receiver, starts, duration, *arguments in LINKS:

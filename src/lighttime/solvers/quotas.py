@@ -59,6 +59,7 @@ _DEADLINE_MARGIN: Final = 30 * SECOND
 _MAX_SIGNAL_MARGIN: Final = 90 * SECOND
 _MARGINS_PER_ROUND_TRIP: Final = 10
 _MAX_TRACK_GAP: Final = 4  # round trips between the windows of one track
+_FITTING_SHARE: Final = 0.99  # of the traffic, because the solver stops before the optimum
 _FULL_SHARE: Final = 0.98  # of an arc's capacity, because the loads are approximate
 
 # A delivered bulk byte has the value 1.
@@ -82,7 +83,7 @@ class _Traffic(NamedTuple):
 def build_quota_tables(
     plan: Plan, settings: Settings, search: RouteSearch, ample_load: float = np.inf
 ) -> dict[str, IntArray]:
-    """Return "quotas" and "forecast", or nothing if `ample_load` times the traffic may fit."""
+    """Return "quotas", "forecast" and "overload", or nothing if `ample_load` times may fit."""
     graph, traffic = _expand_traffic(plan, settings, search)
     graph = _discount_unrepaired_airtime(plan, settings, graph, search.windows)
     signal_times = _estimate_signal_times(plan, settings, search, graph, int(traffic.sizes.sum()))
@@ -106,7 +107,9 @@ def build_quota_tables(
     load = np.bincount(path_flow.arcs, weights, len(graph.tail)).astype(np.int64)
     residual = np.where(load > _FULL_SHARE * graph.capacity, 0, graph.capacity - load)
     release_times = _pace_arcs(plan, graph, residual, search.windows)
+    routable_size = traffic.sizes[np.isfinite(path_flow.path_costs)].sum()
     return {
+        "overload": np.array([path_flow.sizes.sum() < _FITTING_SHARE * routable_size], np.int64),
         "quotas": _build_quotas(graph, search.windows, traffic, path_flow, release_times),
         "forecast": _build_forecast(plan, graph, residual, search.windows),
     }

@@ -76,8 +76,8 @@ def build_reservation_table(
             )
         )
         resources = Resources(plan, settings, search.windows)
-        margins = None if round_index else _CHEAPEST_MARGINS
-        paths = planner.reserve_paths(resources, submissions, margins)
+        max_failure_count = _MAX_FAILURE_COUNT if round_index else 0
+        paths = planner.reserve_paths(resources, submissions, max_failure_count, not round_index)
         failures = [submission for submission in submissions if submission not in paths]
         if not round_index and not failures:
             return {}
@@ -90,31 +90,21 @@ def build_reservation_table(
         if is_final or (round_index and len(failures) > _MAX_FAILURE_COUNT):
             break
     if not best or not best[1]:
-        return None
-    if planner.count_late(best[1]):
-        # One window per hop is not worth a deadline if the cheapest routes fit in several.
-        resources = Resources(plan, settings, search.windows)
-        margins = _CHEAPEST_MARGINS._replace(needs_one_window=False)
-        if len(planner.reserve_paths(resources, submissions, margins)) == len(submissions):
-            return {}
+        best = planner.reserve_all_paths(submissions)
+        return best and {"reservations": _tabulate_paths(*best)}
     # For late paths, try several windows, then no airtime margin, and then no time for repairs.
     for factor, may_omit_repairs in ((AIRTIME_FACTOR, False), (1, False), (AIRTIME_FACTOR, True)):
         if late_count := planner.count_late(best[1]):
             resources = Resources(plan, settings, search.windows, airtime_factor=factor)
             paths = planner.reserve_paths(
-                resources, submissions, None, may_span=True, may_omit_repairs=may_omit_repairs
+                resources, submissions, may_span=True, may_omit_repairs=may_omit_repairs
             )
             if paths.keys() >= best[1].keys() and planner.count_late(paths) < late_count:
                 best = resources, paths
     _reserve_spanning_paths(*best, submissions)
     if len(best[1]) < len(submissions):
-        # Unreserved submissions are sent after reserved ones, even if only the airtime margin
-        # excluded them. A complete schedule without that margin keeps them in order.
-        submissions.sort(key=lambda item: (-item.priority, planner.due_times[item]))
-        resources = Resources(plan, settings, search.windows, airtime_factor=1)
-        paths = planner.reserve_paths(resources, submissions, None)
-        if len(paths) == len(submissions):
-            best = resources, paths
+        # Unreserved submissions are sent after reserved ones, even if only a margin excluded them.
+        best = planner.reserve_all_paths(submissions) or best
     if _favors_minority(best[1], submissions):
         return None
     return {"reservations": _tabulate_paths(*best)}
@@ -165,6 +155,7 @@ class _Planner:
     def __init__(
         self, plan: Plan, settings: Settings, search: RouteSearch, hop_costs: list[int]
     ) -> None:
+        self._plan, self._settings, self._windows = plan, settings, search.windows
         # The next hop by node, for each submission that has a timely route.
         self.cheapest_routes: dict[Submission, dict[int, int]] = {}
         self.due_times: dict[Submission, int] = {}
@@ -185,17 +176,28 @@ class _Planner:
     def count_late(self, paths: _Paths) -> int:
         return sum(path[-1].arrival > self.due_times[item] for item, path in paths.items())
 
+    def reserve_all_paths(self, submissions: list[Submission]) -> tuple[Resources, _Paths] | None:
+        """Return a schedule of all `submissions` in which a hop may take several windows."""
+        submissions = sorted(submissions, key=lambda item: (-item.priority, self.due_times[item]))
+        for factor in (AIRTIME_FACTOR, 1):
+            resources = Resources(self._plan, self._settings, self._windows, airtime_factor=factor)
+            paths = self.reserve_paths(resources, submissions, max_failure_count=0, may_span=True)
+            if len(paths) == len(submissions):
+                return resources, paths
+        return None
+
     def reserve_paths(
         self,
         resources: Resources,
         submissions: list[Submission],
-        cheapest_margins: Margins | None,
+        max_failure_count: int = _MAX_FAILURE_COUNT,
+        is_cheapest: bool = False,
         may_span: bool = False,
         may_omit_repairs: bool = False,
     ) -> _Paths:
         """Return the paths of those of `submissions` that fit, reserved in their order.
 
-        With `cheapest_margins`, only the cheapest routes count, and the first failure ends it.
+        With `is_cheapest`, only the cheapest routes count.
         With `may_span`, a hop takes several windows if only that meets the due time.
         With `may_omit_repairs`, only the first transmission must meet it, if nothing else does.
         """
@@ -206,14 +208,14 @@ class _Planner:
         paths: _Paths = {}
         for count, item in enumerate(submissions, 1):
             stores[item.source].add_charge(item.time, item.time + 1, -item.charge)
-            if cheapest_margins is None:
-                path = self._find_path(resources, item, may_span, may_omit_repairs)
+            if is_cheapest:
+                path = resources.find_path(item, _CHEAPEST_MARGINS, self.cheapest_routes[item])
             else:
-                path = resources.find_path(item, cheapest_margins, self.cheapest_routes[item])
+                path = self._find_path(resources, item, may_span, may_omit_repairs)
             if path:
                 paths[item] = path
                 resources.reserve_path(item, path)
-            elif cheapest_margins is not None or count - len(paths) > _MAX_FAILURE_COUNT:
+            elif count - len(paths) > max_failure_count:
                 break
         return paths
 

@@ -489,8 +489,10 @@ class ClassForwarder(Forwarder):
         for bundle_range in plan.late:
             bundle_range.lead_time = 0
             bundle_range.move_to(self._schedule.late)
+        # If the forecast fits its quotas, an excess could only displace other submissions.
+        may_exceed = router.is_overloaded and queue.priority != EXPEDITED
         assignments = [
-            RouteAssignment(queue, self.get_hop(allocation.route.next_hop), allocation)
+            RouteAssignment(queue, self.get_hop(allocation.route.next_hop), allocation, may_exceed)
             for allocation in plan.allocations
         ]
         queue.apply_plan(now, plan, assignments)

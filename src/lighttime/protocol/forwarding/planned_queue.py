@@ -16,12 +16,7 @@ from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQ
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import Allocation, ClassPlan
-from lighttime.protocol.routing.interface import (
-    BASIS_CHEAPEST,
-    BASIS_QUOTA,
-    BASIS_SPARE,
-    BASIS_VISITED,
-)
+from lighttime.protocol.routing.interface import BASIS_CHEAPEST, BASIS_VISITED
 from lighttime.protocol.routing.route import Route, Volume
 from lighttime.protocol.routing.route_finder import MIN_SLACK_HOPS, RouteFinder
 from lighttime.protocol.timers import Scheduler, Timer
@@ -228,8 +223,13 @@ class PlannedQueue(ClassQueue):
 
 @mypyc_attr(free_list_len=1)
 class RouteAssignment(Assignment):
-    def __init__(self, queue: PlannedQueue, hop: HopQueue, allocation: Allocation) -> None:
+    """If `may_exceed`, the last submission of `allocation` leaves whole, to one relay."""
+
+    def __init__(
+        self, queue: PlannedQueue, hop: HopQueue, allocation: Allocation, may_exceed: bool
+    ) -> None:
         super().__init__(queue, hop)
+        self._may_exceed = may_exceed
         self._queue = queue
         self.allocation = allocation
         self.size = allocation.size
@@ -385,14 +385,9 @@ class RouteAssignment(Assignment):
                 self._end_assignment(now)
 
     def _measure_next_fragment(self, sent: BundleRange) -> int:
-        """Return the size of the next waiting fragments of the submission of `sent`, or 0.
-
-        On a contended plan, it exceeds the allocation: an overloaded relay then has all of it.
-        """
+        """Return the size of the next waiting fragments of the submission of `sent`, or 0."""
         holding = sent.holding
-        if not holding.is_fragment or sent.is_speculative or holding.priority == EXPEDITED:
-            return 0
-        if self.basis not in (BASIS_QUOTA, BASIS_SPARE) and not self.allocation.is_excess:
+        if not (self._may_exceed and holding.is_fragment) or sent.is_speculative:
             return 0
         found = self._queue.find_range(sent.queue_key)
         if found is None or found.holding.stream != holding.stream:

@@ -38,6 +38,8 @@ class BalancedRouter(Router):
         )
         self.policies = PolicyRestrictions(plan, self.search)
         self.quotas = QuotaTable(tables.get("quotas"), node, self.search)
+        # The quotas cannot carry the whole forecast.
+        self.is_overloaded: bool = "overload" in tables and bool(tables["overload"][0])
         self.reservations = load_reservations(tables.get("reservations"), node)
         self.loads = WindowLoads(node, tables.get("transit_load"))
         # For bulk and normal bundles, for expedited ones, and for those without slack.
