@@ -170,7 +170,6 @@ def test_limit_states_its_condition_where_moved_submissions_fit_above_it():
         assert not is_delivered(multiply_sizes(scenario, factor * limit), 1)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/path-bound-large-submission.md")
 def test_bound_sees_that_a_large_submission_exceeds_its_pass():
     contacts = []
     for start in range(0, 14_400, 3600):

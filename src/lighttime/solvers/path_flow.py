@@ -22,6 +22,7 @@ from lighttime.solvers.path_kernels import find_cheapest_paths, improve_path_siz
 _MAX_ROUND_COUNT: Final = 800
 # A round adds paths for one of this many groups of demands.
 _GROUP_COUNT: Final = 8
+_MIN_GROUPED_COUNT: Final = 64  # fewer demands each need a path per round to fill all their arcs
 _SWEEPS_PER_ROUND: Final = 2
 _ROUNDS_PER_CHECK: Final = 16
 # The price increase, in one round, of a row that is loaded to twice its capacity.
@@ -151,7 +152,10 @@ class PathFlowSolver:
         self._demands = np.array([demands.origin, first_sinks, demands.deadline, demand_rows])
 
         self._capacity = np.append(graph.capacity, demand_sizes).astype(np.float64)
-        self._penalties = 1 / self._capacity.clip(min=demand_sizes.sum() / len(demand_sizes))
+        # A large demand overloads each of its small arcs by about that arc's capacity.
+        arc_capacities = self._capacity[: self._arc_count][graph.window != STORAGE_ARC]
+        min_capacity = min(sizes.mean() for sizes in (demand_sizes, arc_capacities) if len(sizes))
+        self._penalties = 1 / self._capacity.clip(min=min_capacity)
         self._prices = np.zeros_like(self._capacity)
         self._excess = -self._capacity
         self._new_rows = np.empty(_MAX_NEW_ROW_COUNT, dtype=np.int64)
@@ -198,8 +202,9 @@ class PathFlowSolver:
     def _run_rounds(self) -> int:
         """Run `_ROUNDS_PER_CHECK` rounds, and return the paths' rows, summed over them."""
         row_count = 0
+        group_count = _GROUP_COUNT if len(self._demand_values) >= _MIN_GROUPED_COUNT else 1
         for index in range(1, _ROUNDS_PER_CHECK + 1):
-            self._replace_unused_paths(slice(index % _GROUP_COUNT, None, _GROUP_COUNT))
+            self._replace_unused_paths(slice(index % group_count, None, group_count))
             paths = (self._offsets, self._rows, self._values, self._sizes)
             improve_path_sizes(
                 *paths, self._penalties, self._prices, self._excess, _SWEEPS_PER_ROUND

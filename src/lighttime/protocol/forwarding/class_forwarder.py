@@ -489,16 +489,15 @@ class ClassForwarder(Forwarder):
         for bundle_range in plan.late:
             bundle_range.lead_time = 0
             bundle_range.move_to(self._schedule.late)
-        # If the forecast fits its quotas, an excess could only displace other submissions.
-        may_exceed = router.is_overloaded and queue.priority != EXPEDITED
         assignments = [
-            RouteAssignment(queue, self.get_hop(allocation.route.next_hop), allocation, may_exceed)
+            RouteAssignment(queue, self.get_hop(allocation.route.next_hop), allocation, router)
             for allocation in plan.allocations
         ]
         queue.apply_plan(now, plan, assignments)
         if not assignments:
             return
-        if len(assignments) > 1 or plan.is_overloaded or not plan.is_complete:
+        is_overloaded = plan.is_overloaded or router.is_overloaded
+        if len(assignments) > 1 or is_overloaded or not plan.is_complete:
             self._request_selection(queue)
         first = assignments[0]
         queue.peer = first.hop.peer
@@ -590,7 +589,7 @@ class ClassForwarder(Forwarder):
         ):
             for other in unchecked:
                 if other.is_current and other.allocation.fallback_arrival < 0 and other.queue.size:
-                    other.find_fallback(self._balanced, self.context.now)
+                    other.find_fallback(self.context.now)
                     if other.scheduler is not None:
                         hop.add_assignment(other, 0, NEVER)
             unchecked.clear()

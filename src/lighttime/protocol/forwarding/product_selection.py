@@ -124,6 +124,7 @@ class ProductSelection:
         """Return the ranges to hold among `queued` and `held`, and set `time`.
 
         A priority has none unless the bound proves that its and higher bytes cannot leave in time.
+        If the whole forecast is known not to fit, an estimate with margins replaces that bound.
         """
         capacity = self._capacity
         products = _list_products(self.held.list_ranges() + queued, plan_end)
@@ -138,6 +139,8 @@ class ProductSelection:
         for product in products:
             volume = capacity.measure_volume(product.expiry)
             if volume and product.expiry <= capacity.horizon:
+                if capacity.is_overloaded:
+                    volume = capacity.measure_volume(product.expiry, product.length)
                 timely.append(product)
                 bulk_load += product.size
                 if product.priority != BULK:

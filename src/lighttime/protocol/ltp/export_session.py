@@ -299,6 +299,14 @@ class ExportSession(DataSender):
         if self.priority == CONTROL and use in (USE_REPAIR, USE_CHECKPOINT_RESEND):
             use = USE_CONTROL_RESEND
         transmission = DataTransmission(self._format, self.priority, use, tail, ranges, is_buffered)
+        if (
+            use in (USE_REPAIR, USE_CHECKPOINT_RESEND)
+            and self._may_repeat()
+            and not self._initial_count
+            and 2 * transmission.size < self._red_length
+        ):
+            # Behind a backlog, a few segments would wait for whole passes, and miss their rounds.
+            self.set_key(self.key % NEVER - NEVER)
         self.pending.append(transmission)
         if not self._is_scheduled:
             self._is_scheduled = True

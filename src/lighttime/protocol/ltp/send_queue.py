@@ -25,7 +25,10 @@ class ControlTransmission(Transmission):
 
 
 class DataSender(Timer):
-    """A session that has data segments to send. Within a priority, the least `key` is first."""
+    """A session that has data segments to send. Within a priority, the least `key` is first.
+
+    The key of a repair that precedes all new blocks is that of its block less NEVER.
+    """
 
     def __init__(self, priority: int, key: int, link_mask: int) -> None:
         super().__init__()

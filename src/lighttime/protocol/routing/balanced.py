@@ -3,16 +3,18 @@
 from typing import Final
 
 from lighttime.protocol.context import Context
+from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE, scale_loss
 from lighttime.protocol.routing.graph import MIN_HOP_COST
 from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import OutageTable
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.quotas import QuotaTable
 from lighttime.protocol.routing.reservations import load_reservations
-from lighttime.protocol.routing.route import WindowLoads
+from lighttime.protocol.routing.route import Route, WindowLoads
 from lighttime.protocol.routing.search import RouteSearch
 
 _MIN_PRUNE_COUNT: Final = 64
+_MIN_INTACT_SHARE: Final = 0.001  # of a link's segments; it keeps the airtime finite
 
 FallbackKey = tuple[int, int, int, int]
 
@@ -50,6 +52,22 @@ class BalancedRouter(Router):
         # (size, arrival) of a route, by its node, start time, destination and policy index.
         self.fallbacks: dict[FallbackKey, tuple[int, int]] = {}
         self._prune_count = _MIN_PRUNE_COUNT
+
+    def create_route(self, windows: list[int], bundle_size: int) -> Route:
+        """Return a route whose streams have the repairs for bundles of `bundle_size` bytes.
+
+        The windows' rates have the loss of small segments. They still decide whether a bundle
+        fits, as its repairs can take a later pass.
+        """
+        route = Route(self.search, self.node, windows)
+        segment_size = min(self.segment_size, bundle_size)
+        if segment_size > REFERENCE_SEGMENT_SIZE:
+            for hop in route.hops:
+                loss: float = self.losses.item(hop.first_row)
+                intact_share = max(_MIN_INTACT_SHARE, 1.0 - scale_loss(loss, segment_size))
+                hop.flow_time = max(hop.flow_time, hop.byte_time * (1.0 - loss) / intact_share)
+                route.byte_time = max(route.byte_time, hop.flow_time)
+        return route
 
     def add_fallback(self, now: int, key: FallbackKey, size: int, arrival: int) -> None:
         if len(self.fallbacks) >= self._prune_count:

@@ -344,17 +344,20 @@ class ClassPlan:
         arrival, windows = finder.find_windows(
             hop.receiver, time, bundle.encoded_size, bundle.holding.charge, self._deadline
         )
-        route = Route(search, router.node, [quota.window])
+        route = router.create_route([quota.window], bundle.encoded_size)
         route.project_bundle(
             self._now, bundle.encoded_size, {}, router.loads, finder.priority, expiry
         )
         if max(arrival, route.arrival) >= NEVER or bundle.holding.charge > route.max_size:
             return None
-        whole_route = Route(search, router.node, [quota.window, *windows])
+        whole_route = router.create_route([quota.window, *windows], bundle.encoded_size)
         whole_route.project_bundle(self._now, bundle.encoded_size, {}, None, 0, 0)
         if finder.add_outages(whole_route, {}, quota.end):
             return None
         route.quota, route.latency = quota, whole_route.latency
+        if router.is_overloaded:  # other bundles can use the quota, and have time for a repair
+            for later in whole_route.hops[1:]:
+                arrival += 2 * later.latency if router.losses.item(later.first_row) else 0
         route.onward_limit = whole_route.find_departure_limit(bundle.encoded_size)
         # Relays send bundles with deadlines ahead of the traffic that delays the quota's arrival.
         arrival = arrival if self._has_deadlines else max(arrival, quota.arrival)

@@ -43,6 +43,7 @@ class OutboundCapacity:
     def __init__(self, router: BalancedRouter, destination: int) -> None:
         self._router = router
         self._destination = destination
+        self.is_overloaded = router.is_overloaded
         self._now = 0
         self._windows: dict[int, _OutboundWindow] = {}  # by index, in order of start
         self._links: list[list[_OutboundWindow]] = []  # the windows with a route, the latest first

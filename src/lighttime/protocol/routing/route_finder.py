@@ -111,7 +111,7 @@ class RouteFinder:
         router, hop_cost, expiry = self.router, self.get_hop_cost(), bundle.get_due_time()
         if 2 * bundle.encoded_size < previous.size or not previous.can_carry(bundle):
             return None
-        route = Route(router.search, router.node, [hop.window for hop in previous.hops])
+        route = router.create_route([hop.window for hop in previous.hops], bundle.encoded_size)
         route.project_bundle(
             self.now, bundle.encoded_size, self.ready_times, router.loads, self.priority, expiry
         )
@@ -265,7 +265,7 @@ class RouteFinder:
             )
         if not windows:
             return None
-        route = Route(router.search, router.node, windows)
+        route = router.create_route(windows, bundle.encoded_size)
         route.project_bundle(self.now, bundle.encoded_size, ready_times, None, 0, 0)
         return route if route.arrival < NEVER else None
 
@@ -291,7 +291,7 @@ class RouteFinder:
             )
             if not windows:
                 break
-            route = Route(router.search, router.node, windows)
+            route = router.create_route(windows, bundle.encoded_size)
             if self.add_outages(route, ready_times):
                 self.basis = BASIS_NEIGHBOR_SILENT
                 continue
