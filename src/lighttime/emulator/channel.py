@@ -17,11 +17,15 @@ from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import Burst, DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
-from lighttime.protocol.ranges import find_missing, find_present
+from lighttime.protocol.range_vectors import (
+    NO_RANGES,
+    create_range,
+    intersect_range,
+    subtract_ranges,
+)
 from lighttime.protocol.timers import CallbackTimer
-from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.timeline import Timeline
 
-_NO_RANGES: Final[list[int]] = []
 # A batch that later segments can overtake is divided into at most this many frames. They are all
 # in flight together, so one per segment would take memory in proportion to the link's rate.
 MAX_OVERTAKEN_FRAMES: Final = 64
@@ -55,7 +59,7 @@ def _continues_block(burst: Burst, transmission: DataTransmission) -> bool:
 class _PlannedFrame:
     """The surviving segments of a frame: index ranges `segments`, or else all of `first:end`."""
 
-    def __init__(self, first: int, end: int, segments: list[int] | None, delay: int) -> None:
+    def __init__(self, first: int, end: int, segments: vec[i64], delay: int) -> None:
         self.first = first
         self.end = end
         self.segments = segments
@@ -67,15 +71,16 @@ class _PlannedFrame:
         first, end = max(first, self.first), min(end, self.end)
         if first >= end:
             return None
-        if self.segments is None:
-            return _PlannedFrame(first, end, None, self.delay)
-        return _plan_frame(find_present(self.segments, first, end), self.delay)
+        if not len(self.segments):
+            return _PlannedFrame(first, end, NO_RANGES, self.delay)
+        return _plan_frame(intersect_range(self.segments, first, end), self.delay)
 
 
-def _plan_frame(segments: list[int], delay: int) -> _PlannedFrame | None:
-    if not segments:
+def _plan_frame(segments: vec[i64], delay: int) -> _PlannedFrame | None:
+    if not len(segments):
         return None
-    return _PlannedFrame(segments[0], segments[-1], segments if len(segments) > 2 else None, delay)
+    first, end = segments[0], segments[-1]
+    return _PlannedFrame(first, end, segments if len(segments) > 2 else NO_RANGES, delay)
 
 
 class Channel(Radio):
@@ -91,26 +96,18 @@ class Channel(Radio):
     def __init__(
         self,
         context: Context,
-        run_config: RunConfig,
+        timeline: Timeline,
         link: int,
         output: ChannelOutput,
         trackers: dict[int, OvertakingTracker],
     ) -> None:
-        super().__init__(link, ContactCursor(run_config.get_known_radio(context.now), link))
+        super().__init__(link, ContactCursor(timeline.get_stage(context.now).radio, link))
+        run_config = timeline.run_config
         self.peer = int(run_config.plan.link_destination[link])
         self._context = context
         self._output = output
-        self._overtaking = trackers.setdefault(self.peer, OvertakingTracker())
-        self._overtaking.horizons.append(LinkHorizon(run_config, link, 0))
-        self._actual = ContactCursor(run_config.actual, link)
-        self._loss = create_link_loss(run_config, link)
         self._processing_delay: int = run_config.settings.processing_delay
-        downtimes: list[tuple[int, int]] = [
-            (crash.time, crash.time + crash.downtime)
-            for crash in run_config.crashes
-            if crash.node == self.peer
-        ]
-        self._peer_downtimes = downtimes or None
+        self.load_timeline(timeline, trackers.setdefault(self.peer, OvertakingTracker()))
         is_virtual = run_config.payload_mode == "virtual" and run_config.speed is None
         self._max_frame_size = MAX_VIRTUAL_FRAME_SIZE if is_virtual else MAX_FRAME_SIZE
         self._has_linear_delays: bool = run_config.plan.has_linear_delays
@@ -120,6 +117,18 @@ class Channel(Radio):
         self._next_frame: _PlannedFrame | None = None
         self._last_frame: _PlannedFrame | None = None
         self._timer = CallbackTimer(self._emit_due_frames)
+
+    def load_timeline(self, timeline: Timeline, tracker: OvertakingTracker) -> None:
+        """Decide the later bursts on `timeline`. All channels to the peer get one new `tracker`."""
+        run_config = timeline.run_config
+        self._overtaking = tracker
+        tracker.horizons.append(LinkHorizon(run_config, self.link, 0))
+        self._actual = ContactCursor(run_config.actual, self.link)
+        self._loss = create_link_loss(run_config, self.link)
+        downtimes: list[tuple[int, int]] = [
+            (crash.time, crash.time + crash.downtime) for crash in timeline.list_crashes(self.peer)
+        ]
+        self._peer_downtimes = downtimes or None
 
     def start_burst(self, burst: Burst) -> None:
         self._plan_frames(burst)
@@ -177,9 +186,11 @@ class Channel(Radio):
                     continue
             lost = self._loss.find_lost_segments(actual, burst, index, end_index)
             if not lost:
-                self._add_frames(burst, _PlannedFrame(index, end_index, None, actual.delay))
-            elif survivors := _plan_frame(find_missing(lost, index, end_index), actual.delay):
-                self._add_frames(burst, survivors)
+                self._add_frames(burst, _PlannedFrame(index, end_index, NO_RANGES, actual.delay))
+            else:
+                segments = subtract_ranges(index, end_index, vec[i64](lost))
+                if survivors := _plan_frame(segments, actual.delay):
+                    self._add_frames(burst, survivors)
             index = end_index
 
     def _find_boundary(self, burst: Burst, index: int, burst_end: int) -> tuple[int, bool]:
@@ -278,10 +289,9 @@ class Channel(Radio):
         segments, delay = planned.segments, planned.delay
         size = transmission.get_size_before(planned.end)
         size -= transmission.get_size_before(planned.first)
-        if segments is not None:
-            for bound in range(1, len(segments) - 1, 2):
-                size -= transmission.get_size_before(segments[bound + 1])
-                size += transmission.get_size_before(segments[bound])
+        for bound in range(1, len(segments) - 1, 2):
+            size -= transmission.get_size_before(segments[bound + 1])
+            size += transmission.get_size_before(segments[bound])
         tail = transmission.tail if planned.end == transmission.count else None
         end = burst.get_start_time(planned.end)
         # After a preemption the last surviving segment, which is plain data, may lie in the past.
@@ -290,11 +300,13 @@ class Channel(Radio):
             if 0 < self._latest_frame_time - time <= compute_max_delay_drop(delay):
                 time = self._latest_frame_time
             self._latest_frame_time = time
-        ranges, charge = _NO_RANGES, 0
+        ranges, charge = NO_RANGES, 0
         if isinstance(transmission, DataTransmission):
             ranges = transmission.ranges
             if size < transmission.size:
-                ranges = transmission.find_data_ranges(segments or [planned.first, planned.end])
+                if not len(segments):
+                    segments = create_range(planned.first, planned.end)
+                ranges = transmission.find_data_ranges(segments)
             charge = transmission.plain_charge
             if tail is not None:
                 charge = transmission.data_format.charge
