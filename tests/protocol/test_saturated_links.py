@@ -76,7 +76,8 @@ def test_fast_link_is_used_soon_after_a_long_outage():
     assert replay_audited(contacts, flows, actual=actual).sum_field(schema.DELIVER, stream=1) == 35
 
 
-def test_link_without_timely_bundles_does_not_prefer_suspended_blocks():
+@pytest.mark.parametrize("has_long_lived_flow", [False, True])
+def test_link_without_timely_bundles_does_not_prefer_suspended_blocks(has_long_lived_flow):
     contacts = [
         ("a", "b", 0, 1500, 1e6, 20, 0, "ka"),
         ("a", "b", 0, 1500, 1e6, 300, 0, "x"),
@@ -86,4 +87,7 @@ def test_link_without_timely_bundles_does_not_prefer_suspended_blocks():
         make_flow("a", "b", size=100_000, count=113, interval=1.78, lifetime=24),
         make_flow("a", "b", size=10_000, count=600, interval=0.178, lifetime=30),
     ]
-    assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 713
+    if has_long_lived_flow:  # the near link cannot carry it in time as well
+        flows.append(make_flow("a", "b", size=100_000, count=200, interval=0.5, lifetime=450))
+    delivered_count = replay_audited(contacts, flows).sum_field(schema.DELIVER)
+    assert delivered_count == sum(flow["count"] for flow in flows)

@@ -53,6 +53,7 @@ class Aggregator:
         self._processing_round_trip: int = 2 * span.context.settings.processing_delay
         self._expired = _ExpiredRanges(span)
         self._radios = [link.radio for link in span.transmitters]
+        self._chosen_range: BundleRange | None = None
         self.block_key = 0  # of the latest block
         self.block_size = 0  # its encoded bytes
         self.block_deadline = NEVER  # for the arrival of that block at the neighbor
@@ -72,9 +73,9 @@ class Aggregator:
                     return 0
                 head = self._find_next(heap)
                 if head is not None:
-                    assignment = heap.get_first_assignment()
-                    timely = self._find_timely(assignment, head, transmitter)
-                    key = min(key, assignment.get_key(timely or head))
+                    assignment = self._choose_assignment(heap, head, transmitter)
+                    if assignment is not None:
+                        key = min(key, assignment.get_key(self._chosen_range or head))
         return key
 
     def find_next_range(
@@ -84,8 +85,16 @@ class Aggregator:
         for heap in self._hop.heaps:
             if self._is_ready(heap, priority, transmitter):
                 head = self._find_next(heap)
-                if head is not None:
-                    return heap.get_first_assignment(), head
+                if head is None:
+                    continue
+                first = heap.get_first_assignment()
+                if not self.is_too_distant(
+                    transmitter, first.get_hop_deadline(head), heap.link_mask
+                ):
+                    return first, head
+                assignment = self._choose_assignment(heap, head, transmitter)
+                if assignment is not None:
+                    return assignment, self._chosen_range or head
         return None
 
     def select_block(self, priority: int, transmitter: Transmitter) -> list[BundleRange]:
@@ -96,6 +105,18 @@ class Aggregator:
                 if ranges:
                     return ranges
         return []
+
+    def is_too_distant(self, transmitter: Transmitter, expiry: int, link_mask: int) -> bool:
+        """Return whether `expiry` is within the delay of `transmitter`, and a nearer one is open."""
+        now, schedule = self._context.now, transmitter.radio.schedule
+        schedule.seek(now)
+        return expiry < now + schedule.delay and any(
+            link.type_bit & link_mask
+            and link.get_failure_time() <= transmitter.get_failure_time()
+            and link.can_finish(now, 0)
+            and link.radio.schedule.delay < schedule.delay
+            for link in self._span.transmitters
+        )
 
     def _is_ready(self, heap: AssignmentHeap, priority: int, transmitter: Transmitter) -> bool:
         return (
@@ -197,6 +218,36 @@ class Aggregator:
                 break
         return bundle_range
 
+    def _choose_assignment(
+        self, heap: AssignmentHeap, head: BundleRange, transmitter: Transmitter
+    ) -> Assignment | None:
+        """Return the assignment that `transmitter` serves next, and set `_chosen_range`.
+
+        That is None for `head`, the first range of `heap`. Other classes pass one that has no
+        timely range, if its first expires within the link's delay.
+        """
+        first, self._chosen_range = heap.get_first_assignment(), None
+        if len(self._span.transmitters) == 1:
+            return first
+        self._chosen_range = self._find_timely(first, head, transmitter)
+        if self._chosen_range is not None or not self.is_too_distant(
+            transmitter, first.get_hop_deadline(head), heap.link_mask
+        ):
+            return first
+        chosen: Assignment | None = None
+        min_key, radios = NO_KEY, self._list_usable_radios(heap)
+        for other in [item for queue in self._hop.queues for item in queue.assignments]:
+            found = other.find_range(self._context.now, radios) if other.scheduler is heap else None
+            if found is not None and self._count_sendable(found):
+                found = self._find_timely(other, found, transmitter)
+                if (
+                    found is not None
+                    and other.get_key(found) < min_key
+                    and not self.is_too_distant(transmitter, found.expiry, heap.link_mask)
+                ):
+                    chosen, self._chosen_range, min_key = other, found, other.get_key(found)
+        return chosen
+
     def _find_timely(
         self, assignment: Assignment, head: BundleRange, transmitter: Transmitter
     ) -> BundleRange | None:
@@ -204,8 +255,6 @@ class Aggregator:
 
         The ranges before it stay queued for the parallel links.
         """
-        if len(self._span.transmitters) == 1:
-            return head
         found = assignment.find_timely_range(self._context.now, transmitter.radio, head)
         return found if found is None or found is head or self._count_sendable(found) else None
 
@@ -233,8 +282,10 @@ class Aggregator:
         remaining_charge = credit.max_block_charge
         selected: list[BundleRange] = []
         while (head := self._find_next(heap)) is not None and (selected or not self._expired.size):
-            assignment = heap.get_first_assignment()
-            bundle_range = self._find_timely(assignment, head, transmitter) or head
+            assignment = self._choose_assignment(heap, head, transmitter)
+            if assignment is None:
+                break
+            bundle_range = self._chosen_range or head
             holding, decision = bundle_range.holding, bundle_range.decision
             size = bundle_range.encoded_size
             if decision is not None and decision.max_block_size:

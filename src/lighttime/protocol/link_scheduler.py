@@ -194,21 +194,10 @@ class LinkScheduler:
         return sender
 
     def _is_too_distant(self, priority: int) -> bool:
-        """Return whether all data at `priority` expires within this link's delay, not another's."""
+        """Return whether this link's next block at `priority` is left to a nearer link."""
         block = self.choice.find_next_block(priority)
-        now, transmitter = self._context.now, self._transmitter
-        arrival = now + transmitter.radio.schedule.delay
-        if block is None or block.expiry >= arrival:
-            return False
-        for queue in self._hop.queues:
-            if queue.priority == priority and queue.max_expiry >= arrival:
-                return False
-        return any(
-            link.type_bit & block.link_mask
-            and link.get_failure_time() <= transmitter.get_failure_time()
-            and link.can_finish(now, 0)
-            and link.radio.schedule.delay < transmitter.radio.schedule.delay
-            for link in self._parallel
+        return block is not None and self._aggregator.is_too_distant(
+            self._transmitter, block.expiry, block.link_mask
         )
 
     def _take_over(self, priority: int) -> DataSender | None:
