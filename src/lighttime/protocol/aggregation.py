@@ -107,7 +107,7 @@ class Aggregator:
         return []
 
     def is_too_distant(self, transmitter: Transmitter, expiry: int, link_mask: int) -> bool:
-        """Return whether `expiry` is within the delay of `transmitter`, and a nearer one is open."""
+        """Return whether `expiry` is within the delay of `transmitter`, and a nearer is open."""
         now, schedule = self._context.now, transmitter.radio.schedule
         schedule.seek(now)
         return expiry < now + schedule.delay and any(

@@ -19,7 +19,6 @@ from lighttime.protocol.routing.class_plan import Allocation, ClassPlan
 from lighttime.protocol.routing.interface import BASIS_CHEAPEST, BASIS_VISITED
 from lighttime.protocol.routing.route import Route, Volume
 from lighttime.protocol.routing.route_finder import MIN_SLACK_HOPS, RouteFinder
-from lighttime.protocol.routing.search import get_node_key
 from lighttime.protocol.timers import Scheduler, Timer
 
 # Aggregation leaves this much of a route's slack for queueing and repairs at later hops.
@@ -342,29 +341,10 @@ class RouteAssignment(Assignment):
         expiry = max(bundle_range.queue_key, allocation.min_expiry)
         key = expiry - allocation.route.latency
         if expiry < allocation.fallback_arrival:
-            key = min(key, allocation.get_last_departure(bundle_range))
-            if bundle_range.lead_time and self._router.reservations:
-                key = min(key, self._find_reserved_rank(expiry))
+            key = min(
+                key, min(allocation.reserved_rank, allocation.get_last_departure(bundle_range))
+            )
         return key + NEVER if allocation.is_excess else key
-
-    def _find_reserved_rank(self, due_time: int) -> int:
-        """Return a key ahead of the hop's waiting reserved bundles that can yield their airtime.
-
-        Those are due after `due_time`, and do not expire on the route that follows this one.
-        """
-        queue, first_yielding, last_urgent = self._queue, NEVER, 0
-        for other in self.hop.queues:
-            if other.priority == queue.priority and not isinstance(other, PlannedQueue):
-                for reserved in other.list_ranges():
-                    if (
-                        other.destination == queue.destination
-                        and reserved.get_due_time() > due_time
-                        and reserved.expiry >= self.allocation.fallback_arrival
-                    ):
-                        first_yielding = min(first_yielding, reserved.queue_key)
-                    else:
-                        last_urgent = max(last_urgent, reserved.queue_key)
-        return max(first_yielding - 1, last_urgent + 1)
 
     def get_hop_deadline(self, bundle_range: BundleRange) -> int:
         route = self.allocation.route
@@ -394,7 +374,7 @@ class RouteAssignment(Assignment):
         bundle_range.move_to(None)
         self.size -= size
         if self.size <= 0 or (2 * self.size < bundle_range.encoded_size and queue.size > self.size):
-            self.size = self._measure_next_fragment(now, bundle_range)
+            self.size = self._measure_next_fragment(bundle_range)
         allocation.size = self.size
         allocation.sent_size += size
         if allocation.quota is not None:
@@ -404,34 +384,22 @@ class RouteAssignment(Assignment):
             if queue.size:
                 self._end_assignment(now)
 
-    def _measure_next_fragment(self, now: int, sent: BundleRange) -> int:
+    def _measure_next_fragment(self, sent: BundleRange) -> int:
         """Return the size of the next waiting fragments of the submission of `sent`, or 0.
 
-        With quotas, they exceed the allocation, so that the submission depends on one relay only.
-        If the quotas carry the whole forecast, the rest of it must fit in the spare volume.
+        On an overloaded plan, they exceed the allocation, so that one relay has the submission.
+        If the quotas carry the whole forecast, that excess would displace another one.
         """
-        holding, router = sent.holding, self._router
-        if router.spare_search is router.search or holding.priority == EXPEDITED:
+        holding = sent.holding
+        if not self._router.is_overloaded or holding.priority == EXPEDITED:
             return 0
         if not holding.is_fragment or sent.is_speculative:
             return 0
         found = self._queue.find_range(sent.queue_key)
         if found is None or found.holding.stream != holding.stream:
             return 0
-        if found.get_sequence() != sent.get_sequence():
-            return 0
-        if not router.is_overloaded:
-            arrival, _ = router.spare_search.find_route(
-                self.hop.peer,
-                holding.destination,
-                now + self.allocation.route.hops[0].latency,
-                holding.total_length - found.get_offset(),
-                ready_times={get_node_key(router.node): NEVER},
-                deadline=found.get_due_time(),
-            )
-            if arrival >= NEVER:
-                return 0
-        return found.measure_first_submission()
+        is_same_submission = found.get_sequence() == sent.get_sequence()
+        return found.measure_first_submission() if is_same_submission else 0
 
     def _end_assignment(self, now: int) -> None:
         """Request another plan if this leaves bundles, or a link that they need, without work."""

@@ -2,7 +2,10 @@
 
 from typing import Final
 
+import numpy as np
+
 from lighttime.protocol.context import Context
+from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE, scale_loss
 from lighttime.protocol.routing.graph import MIN_HOP_COST
 from lighttime.protocol.routing.interface import Router, RouterContext
@@ -10,7 +13,7 @@ from lighttime.protocol.routing.outages import OutageTable
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.quotas import QuotaTable
 from lighttime.protocol.routing.reservations import load_reservations
-from lighttime.protocol.routing.route import Route, WindowLoads
+from lighttime.protocol.routing.route import Route, RouteHop, WindowLoads
 from lighttime.protocol.routing.search import RouteSearch
 
 _MIN_PRUNE_COUNT: Final = 64
@@ -68,6 +71,26 @@ class BalancedRouter(Router):
                 hop.flow_time = max(hop.flow_time, hop.byte_time * (1.0 - loss) / intact_share)
                 route.byte_time = max(route.byte_time, hop.flow_time)
         return route
+
+    def find_reserved_rank(self, hop: RouteHop, bundle: BundleRange, fallback_arrival: int) -> int:
+        """Return a rank on `hop` that precedes the reservations which can yield to `bundle`.
+
+        Their submissions are due later, and do not expire if they arrive at `fallback_arrival`.
+        """
+        holding, rank = bundle.holding, 1
+        for (stream, sequence, _), reservation in self.reservations.items():
+            flow = self._plan.flows[stream]
+            if reservation.next_hop == hop.receiver and flow.priority == holding.priority:
+                created = flow.get_time(sequence)
+                expiry = min(self.plan_end, created + flow.get_lifetime(sequence))
+                if reservation.due_time < hop.get_pass_end() and (
+                    flow.destination.node != holding.destination
+                    or expiry < fallback_arrival
+                    or created + flow.get_deadlines(np.array([sequence]))[0]
+                    <= bundle.get_due_time()
+                ):
+                    rank = max(rank, reservation.due_time + 1)
+        return rank
 
     def add_fallback(self, now: int, key: FallbackKey, size: int, arrival: int) -> None:
         if len(self.fallbacks) >= self._prune_count:

@@ -51,6 +51,9 @@ class Allocation(Volume):
         self.release_time = 0 if route.quota is None else route.quota.start
         # Bundles that expire before this have no timely route after the limit; -1 until known.
         self.fallback_arrival = -1
+        self.reserved_rank = (
+            NEVER  # without a fallback, it precedes the airtime reserved after this
+        )
         self.is_excess = False  # it takes only airtime that the planned traffic leaves idle
 
     def get_last_departure(self, bundle: BundleRange) -> int:
@@ -100,7 +103,6 @@ class ClassPlan:
         self.has_reused_route = False
         self._offset = 0  # the bytes of the queue that are allocated or skipped
         self._airtime = 0
-        self._quota_excess: dict[int, int] = {}  # by window: bytes that rounding up has added
         self._may_search = True
         self._quotas: list[Quota] = []
 
@@ -316,16 +318,12 @@ class ClassPlan:
     def _find_quota_route(self, quota: Quota, bundle: BundleRange, expiry: int) -> Route | None:
         router, finder = self._router, self.finder
         search, hop = router.search, RouteHop(router.search, router.node, quota.window)
-        size = quota.size - self._quota_excess.get(quota.window, 0)
+        size = quota.size
         load = router.loads.windows.get(quota.window)
         for booking in [] if load is None else load.bookings:
             other = booking.volume
             if other.route.quota is quota:
                 size -= other.size if other.precedes(finder.priority, expiry) else 0
-        if size < 0:
-            self._quota_excess[quota.window] = max(
-                0, self._quota_excess.get(quota.window, 0) - quota.size
-            )
         if (
             size <= 0
             or quota.arrival > self._deadline
@@ -426,7 +424,6 @@ class ClassPlan:
         rest = queue.size - max(self._offset, queue.measure_below(route.arrival))
         # Rounding up keeps a bottleneck downstream busy.
         size = min(rest, -(-route.relay_capacity // unit) * unit)
-        self._quota_excess[route.hops[0].window] = max(0, size - route.relay_capacity)
         if size > 0:
             allocation = Allocation(route, bundle, max(expiry, route.arrival), size, BASIS_QUOTA)
             self._offset += size
@@ -495,6 +492,13 @@ class ClassPlan:
                 for allocation in allocations:
                     if quota.window == allocation.route.hops[0].window:
                         allocation.quota = allocation.route.quota or quota
+        if self._has_deadlines and self._router.reservations:
+            head = queue.get_head()
+            for allocation in allocations:
+                allocation.find_fallback(self.finder, head)
+                allocation.reserved_rank = self._router.find_reserved_rank(
+                    allocation.route.hops[0], head, allocation.fallback_arrival
+                )
         # The first allocation is the one that the ledger names.
         for index, allocation in enumerate(allocations):
             if allocation.is_booked:

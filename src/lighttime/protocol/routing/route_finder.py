@@ -382,13 +382,12 @@ class RouteFinder:
         """Return the worst window that a late bundle would miss, with no timely route after it.
 
         Its risk is the time that the bundle may need there, over the time that it has. Without such
-        a window, the result is (0, -1). With a `lead_time`, routes are timely for that much longer,
-        and small contacts do not count: they only delay a bundle.
+        a window, the result is (0, -1). With a `lead_time`, routes are timely for that much longer.
         """
         expiry += lead_time
         holding, router = bundle.holding, self.router
         size = max(bundle.encoded_size, holding.total_length)
-        late_time, sender = self.now, router.node
+        late_time = self.now
         risk, window = 0.0, -1
         for hop in route.hops:
             latency_count = _REPAIR_LATENCIES if router.losses.item(hop.first_row) else 0
@@ -399,12 +398,7 @@ class RouteFinder:
                 late_time = hop.end
                 if hop_risk > risk and not self._has_fallback(hop, bundle, size, expiry):
                     risk, window = hop_risk, hop.window
-            if sender != router.node and not lead_time:
-                hop_risk = 2 * hop.compute_flow_time(size) / (hop.get_pass_end() - hop.ready_time)
-                if hop_risk > max(1.0, risk):
-                    risk, window = hop_risk, hop.window
             late_time += hop.latency
-            sender = hop.receiver
         if late_time > expiry:
             risk = max(risk, (late_time - route.arrival) / (1 + expiry - route.arrival))
         return risk, window
