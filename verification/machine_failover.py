@@ -1,12 +1,12 @@
 """The history check on three to five machines, whose faults are injected from outside.
 
-Each command acts only on the machine that runs it. The hosts are named node0, node1 and so on.
+Each command acts only on the machine that runs it.
 Give all commands the same `--key`, a text of 16 characters or more.
 
 1. On each host: `python -m verification.machine_failover host --key K --directory DATA --log FILE`.
    It returns once the daemon listens. Repeat it after a power loss, and on a replaced machine.
 2. On one more machine, which has no faults:
-   `python -m verification.machine_failover check --key K --host-count 3 --out DIRECTORY`.
+   `python -m verification.machine_failover check --key K --addresses A,B,C --out DIRECTORY`.
 3. Once that prints "Clients are running", cut a host's power, destroy it, or cut it off. Inject a
    second fault 0 to 5 s after `--timeout` to hit the failover. Leave a majority at the end.
 
@@ -90,9 +90,8 @@ def watch_run(directory: Path) -> None:
 def run_check(options: argparse.Namespace) -> int:
     key_path = write_key(options.out / "cluster.key", options.key)
     lines = [f'key_file = "{key_path.name}"', f'failover_timeout = "{options.timeout} s"']
-    for index in range(options.host_count):
-        address = options.address_format.format(index)
-        lines += ["[[hosts]]", f'name = "node{index}"', f'address = "{address}"']
+    for index, address in enumerate(options.addresses.split(",")):
+        lines += ["[[hosts]]", f'name = "host{index}"', f'address = "{address}"']
         lines += [f"port = {options.port}", "weight = 1"]
     (options.out / "hosts.toml").write_text("\n".join(lines) + "\n")
     command = [sys.executable, "-m", "verification.history_check", "--out", options.out / "check"]
@@ -114,8 +113,7 @@ def main() -> int:
     host.add_argument("--address", default="0.0.0.0")
     host.add_argument("--directory", type=Path, required=True, help="on the disk that fails")
     host.add_argument("--log", type=Path, required=True, help="on another disk")
-    check.add_argument("--host-count", type=int, required=True)
-    check.add_argument("--address-format", default="node{}", help="takes the host's index")
+    check.add_argument("--addresses", required=True, help="of the hosts, separated by commas")
     check.add_argument("--timeout", type=float, default=30, help="failover_timeout in seconds")
     check.add_argument("--out", type=Path, required=True)
     check.add_argument("arguments", nargs="*", help="after --: such as --detach or --duration 400")
