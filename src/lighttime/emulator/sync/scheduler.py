@@ -172,34 +172,35 @@ def _extend_queued_grants(schedule: Schedule, safe_times: IntArray, wake_descrip
 def _grant_safe_times(schedule: Schedule, graph: ContactGraph, wake_descriptor: int) -> None:
     rows, event_times, promised_times = schedule.rows, schedule.event_times, schedule.promised_times
     posted_times, granted_times = schedule.posted_times, schedule.granted_times
+    reported_bounds, wake_times = schedule.reported_bounds, schedule.wake_times
+    bounds, safe_times = graph.bounds, graph.safe_times
     for node in range(len(event_times)):
-        frame_time = min(posted_times[node], granted_times[node])
-        event_times[node] = min(schedule.reported_bounds[node], frame_time)
+        event_times[node] = min(reported_bounds[node], posted_times[node], granted_times[node])
     if not raise_safe_times(graph, event_times):
         compute_safe_times(graph, event_times)
     for node in range(len(event_times)):
-        promised_times[node] = max(promised_times[node], graph.bounds[node])
-    _extend_queued_grants(schedule, graph.safe_times, wake_descriptor)
+        promised_times[node] = max(promised_times[node], bounds[node])
+    _extend_queued_grants(schedule, safe_times, wake_descriptor)
     rows_address = int(np.int64(rows.ctypes.data))
     slots = rows_address + rows.nbytes
     queue = schedule.queue
     length = sorted_length = schedule.counters[_QUEUE_LENGTH]
     busy_count = 0
-    for node in schedule.nodes:
-        safe_time = graph.safe_times[node]
+    for node in schedule.nodes.view(np.uint64):  # unsigned indexes need no wraparound check
+        safe_time = safe_times[node]
         if granted_times[node] <= NEVER:
             busy_count += 1
-        elif min(schedule.wake_times[node], posted_times[node]) < safe_time:
+        elif min(wake_times[node], posted_times[node]) < safe_time:
             busy_count += 1
             schedule.counters[GRANT_COUNT] += 1
-            row = rows_address + _ROW_SIZE * node
+            row = rows_address + _ROW_SIZE * int(np.int64(node))
             _write_grant(schedule, node, row, safe_time)
             if length < len(queue) and mark_queued(slots, row):
-                queue[length] = event_times[node] & ~_NODE_MASK | node
+                queue[length] = event_times[node] & ~_NODE_MASK | np.int64(node)
                 length += 1
             else:
                 wake_process(row, wake_descriptor)
-        elif event_times[node] < safe_time and schedule.wake_times[node] <= safe_time:
+        elif event_times[node] < safe_time and wake_times[node] <= safe_time:
             busy_count += 1
     if length > sorted_length:
         queue[:length].sort()  # all other nodes wait for the earliest events
