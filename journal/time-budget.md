@@ -66,3 +66,17 @@ are over a third of such a run, and the first page discards fall into its replay
 | `campaign`, 39 of 780 days | 79 | 77 | 14%, 85% | Two rovers, 41% | 1.2; 244 |
 
 One hub binds `imaging`. The eleven nodes of `campaign` wait for each other: a whole one would take about 1,500 s.
+That estimate [was too high](critical-path.md).
+
+## Before the work on the critical path (224d6545)
+
+| One run on the idle machine | `multihomed`, a week, seed 301 | `sensors`, 10,000 nodes, seed 304 |
+|---|---|---|
+| Wall time; CPU time, s | 471; 9,388 | 180; 2,869 |
+| Memory; written to disk, GB | 11.6; 39 | 55.5 |
+| Started, s | 10.9 | Half 23, 90% 34, last 36 |
+| Replayed; closed, s | 445.6; 446.4 | 156; 161 |
+| Cores: user, kernel, idle | 50%, 15%, 34% | |
+| Nodes: waiting for others; granted, without a core | 91.2%; 6.7% | |
+| CPU of `root1`, s | 204 | |
+| Grants, millions; CPU µs each | 37.0; 215 | 4.3; 448 |
