@@ -181,7 +181,7 @@ def test_restored_host_is_not_the_only_source_of_a_store(cluster, host_names, ha
 
 
 def restore_host_beside_dead_one(cluster):
-    """The mirror of rover is on b, which is down, and that of earth is on c."""
+    """The mirrors of rover are on b, which is down, and c. Those of earth are on c and d."""
     cluster.start_run("abcde")
     backup = cluster.copy_disk("a", "backup")
     with Client(cluster.run_directory) as client:
@@ -190,43 +190,45 @@ def restore_host_beside_dead_one(cluster):
     cluster.daemons["a"].cut_power()
     cluster.daemons["b"].cut_power()
     cluster.replace_disk("a", backup)
-    assert not is_rejoined(cluster.daemons["a"])
-    assert "host b, which has other replicas" in cluster.daemons["a"].command.read_output()
+    (host,) = find_local_hosts(cluster.daemons["a"].directory)
+    wait_until(lambda: host.get_status().nodes[1].phase > PHASE_STARTING, "earth has caught up")
+    assert host.get_status().nodes[0].phase == PHASE_STARTING
+    return host
 
 
-def test_restored_host_does_not_catch_up_in_part(cluster):
-    restore_host_beside_dead_one(cluster)
-    assert "host a has an old disk" in cluster.start_resume("acde").wait_for_exit(2)
+def test_restored_host_that_has_caught_up_in_part_is_still_old(cluster):
+    host = restore_host_beside_dead_one(cluster)
+    output = cluster.start_resume("acde").wait_for_exit(2)
+    assert "host a has an old disk" in output and "store of node rover" in output
     cluster.start_daemons("b")
     wait_for_status(cluster.run_directory, "running")
+    wait_until(lambda: not host.state.old_disk_path.exists(), "the marker is deleted")
     cluster.daemons["b"].cut_power()
     cluster.move_run("acde")  # both stores have caught up
     cluster.testbed.run_command("stop", "run")
 
 
-def test_restored_host_that_has_caught_up_in_part_is_still_old(cluster):
+def test_restored_host_that_has_restarted_again_is_still_old(cluster):
     restore_host_beside_dead_one(cluster)
     cluster.launcher.kill()
-    find_local_hosts(cluster.daemons["b"].directory)[0].state.deactivate()  # no mirror server
-    cluster.start_daemons("b")
-    (host,) = find_local_hosts(cluster.daemons["a"].directory)
-    wait_until(lambda: host.get_status().nodes[1].phase > PHASE_STARTING, "earth has caught up")
-    cluster.daemons["b"].cut_power()
-    output = cluster.start_resume("acde").wait_for_exit(2)
-    assert "host a has an old disk" in output and "store of node rover" in output
+    cluster.daemons["a"].cut_power()
+    cluster.start_daemons("a")
+    assert "host a has an old disk" in cluster.start_resume("acde").wait_for_exit(2)
 
 
 def test_restored_host_fails_the_run_if_a_mirror_is_empty(cluster):
+    cluster.testbed.expected_exception += "|may lack confirmed"
     restore_host_beside_dead_one(cluster)
     shutil.rmtree(find_local_hosts(cluster.daemons["b"].directory)[0].state.mirror_directory)
     cluster.start_daemons("b")
-    assert "host a has an old disk" in wait_for_status(cluster.run_directory, "failed").failure
+    assert "may lack confirmed" in wait_for_status(cluster.run_directory, "failed").failure
+    assert "host a has an old disk" in cluster.start_resume("abcde").wait_for_exit(2)
     cluster.move_run("abcde", "--force")
     assert "evidence.forced" in cluster.testbed.run_command("stop", "run", expected_status=1)
 
 
 def test_host_restored_under_its_daemon_is_still_old_after_a_partial_catch_up(cluster):
-    cluster.start_run("abc")
+    cluster.start_run("abcde")
     backup = cluster.copy_disk("a", "backup")
     with Client(cluster.run_directory) as client:
         for source, destination in 3 * [("rover", "earth"), ("earth", "rover")]:
@@ -249,7 +251,7 @@ def test_host_restored_under_its_daemon_is_still_old_after_a_partial_catch_up(cl
         return earth.pid not in pids and earth.phase > PHASE_STARTING
 
     wait_until(has_earth_caught_up, "earth has caught up")
-    hosts_file = read_hosts_file(cluster.write_hosts_file("ac"))
+    hosts_file = read_hosts_file(cluster.write_hosts_file("acde"))
     manifest = read_manifest(cluster.run_directory)
     with pytest.raises(InputError, match="host a has an old disk"):
         epoch_change.renew_epoch(cluster.run_directory, manifest, hosts_file)

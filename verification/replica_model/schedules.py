@@ -7,7 +7,7 @@ from verification.replica_model.cluster import HOST_NAMES, Configuration
 
 DIRECTORY_LABELS = ["run", "second"]
 ACTION_COUNTS = [4, 7, 12]
-SETTLING_STEP_COUNT = 400
+SETTLING_STEP_COUNT = 600
 STEP_COUNTS = [0, 3, 10, 25, 60, 150, SETTLING_STEP_COUNT, SETTLING_STEP_COUNT]
 RACING_STEP_COUNTS = [0, 0, 3, 6, 12, 25, 50]  # launchers overlap
 HOST_ACTIONS = {
@@ -18,6 +18,8 @@ HOST_ACTIONS = {
     "restore": 4,
     "restore_replicas": 2,
     "restore_stores": 1,
+    "erase_mirrors": 1,
+    "stall_mirror": 2,
     "swap_addresses": 1,
     "start_copy": 1,
     "list_copy": 1,
@@ -45,10 +47,24 @@ EPOCH_ACTION_SETS = [
     ["resume", "partition", "erase"],
     ["resume", "crash", "restore"],
     ["resume", "crash", "boot", "restore_replicas"],
+    ["resume", "partition", "restore_replicas", "erase_mirrors", "kill_nodes"],
+    ["resume", "partition", "heal", "stall_mirror", "erase", "kill_nodes"],
     ["resume", "partition", "pause", "unpause"],
     ["resume", "partition", "pause", "unpause", "restore", "erase"],
     ["resume", "partition", "restore", "lose_directory"],
     ["resume", "partition", "copy_directory", "restore_directory"],
+]
+FAILOVER_ACTIONS = {"fail_over": 12, "expire_lease": 1, "cut_link": 2}
+FAILOVER_ACTION_SETS = [
+    ["partition", "heal"],
+    ["partition", "heal", "cut_link", "expire_lease", "pause", "unpause"],
+    ["crash", "boot", "erase"],
+    ["partition", "heal", "stall_mirror", "erase_mirrors", "kill_nodes"],
+    ["crash", "boot", "restore", "restore_replicas", "restore_stores"],
+    ["partition", "heal", "restore", "erase", "pause", "unpause"],
+    ["resume", "partition", "heal", "detach", "pause", "unpause"],
+    ["resume", "partition", "restore", "erase", "lose_directory", "restore_directory"],
+    [*HOST_ACTIONS, *DIRECTORY_ACTIONS, *NETWORK_ACTIONS, *FAILOVER_ACTIONS],
 ]
 CONFIGURATIONS = [
     Configuration(1, (0,), is_mirrored=False),
@@ -62,6 +78,7 @@ CONFIGURATIONS = [
     Configuration(3, (0,), is_mirrored=False),
     Configuration(3, (0, 1), is_mirrored=False),
     Configuration(3, (0, 0), is_mirrored=True),
+    Configuration(4, (0,), is_mirrored=True),
     Configuration(4, (0, 0), is_mirrored=True),
     Configuration(4, (0, 2), is_mirrored=True),
 ]
@@ -92,7 +109,12 @@ class Schedule(NamedTuple):
 
 
 def _draw_arguments(random: Random, kind: str, names: str, faulty_names: str) -> list[str]:
-    if kind in HOST_ACTIONS:
+    if kind == "fail_over":
+        names = names.replace(random.choice([*names, *faulty_names, *[""] * 3]), "")
+        return [random.choice([*names, "run"]), names]
+    if kind == "cut_link":
+        return [random.choice([*names, "run"]), random.choice(names)]
+    if kind in (*HOST_ACTIONS, "expire_lease"):
         return [random.choice(faulty_names), *random.sample(names, kind == "swap_addresses")]
     if kind == "pause":
         label = random.choice([*DIRECTORY_LABELS, *DIRECTORY_LABELS, *names])
@@ -106,10 +128,11 @@ def _draw_arguments(random: Random, kind: str, names: str, faulty_names: str) ->
     return arguments
 
 
-def draw_schedule(seed: int) -> Schedule:
+def draw_schedule(seed: int, *, has_failovers: bool = False) -> Schedule:
     """Each schedule leaves out some kinds of action, which makes long chains of the rest likely."""
     random = Random(seed)
-    configuration = random.choice(CONFIGURATIONS)._replace(
+    configurations = [c for c in CONFIGURATIONS if not has_failovers or c.host_count > 1]
+    configuration = random.choice(configurations)._replace(
         is_directory_local=random.random() < 0.3,
         is_detached=random.random() < 0.4,
         is_lossy=random.random() < 0.3,
@@ -119,10 +142,17 @@ def draw_schedule(seed: int) -> Schedule:
     weights = HOST_ACTIONS | DIRECTORY_ACTIONS | NETWORK_ACTIONS
     kinds = [kind for kind in weights if random.random() < 0.15 * weights[kind] + 0.1]
     kinds = random.choice([kinds, random.choice(EPOCH_ACTION_SETS)])
+    if has_failovers:
+        weights, kinds = (
+            weights | FAILOVER_ACTIONS,
+            ["fail_over", *random.choice(FAILOVER_ACTION_SETS)],
+        )
     step_counts = random.choice([STEP_COUNTS, STEP_COUNTS, RACING_STEP_COUNTS])
     actions = [Action("run", (), random.choice([*STEP_COUNTS, random.randrange(200)]), seed)]
+    if has_failovers and random.random() < 0.8:
+        actions[0] = actions[0]._replace(step_count=SETTLING_STEP_COUNT)
     isolated_labels: set[str] = set()
-    for _ in range(random.choice(ACTION_COUNTS)):
+    for _ in range(random.choice(ACTION_COUNTS) * (1 + has_failovers)):
         (kind,) = random.choices(kinds, [weights[kind] for kind in kinds])
         arguments = tuple(_draw_arguments(random, kind, names, faulty_names))
         if kind in ("partition", "heal"):

@@ -138,12 +138,15 @@ class DiskStore:
             if self._witness is not None:
                 self._witness.start_recording(self._writer)
             if identity is not None:
-                # The node acts on what it recovers, so that must be on the mirror, and in a
+                # The node acts on what it recovers, so that must be on a mirror, and in a
                 # version that supersedes the unacknowledged frames of all earlier terms.
                 group = self._payloads.take_group()
                 group.incarnations = state.list_incarnations(replica.get_history(), identity.epoch)
+                group.members = state.members
                 self._writer.submit_group(group, wait=True)
                 self._store_identity(identity)
+                if self._replicator is not None and identity.epoch > self._required_epoch:
+                    self._replicator.wait_for_redundancy()
             resources.callback(self._payloads.submit_changes)
             self._resources = resources.pop_all()
         self._is_open = True
@@ -189,6 +192,7 @@ class DiskStore:
         state = RecoveryState(
             self._directory,
             identity_epoch,
+            NO_EPOCH if self._identity is None else self._identity.epoch,
             self._required_epoch,
             required_sequence,
             self._report_progress,
@@ -284,12 +288,6 @@ class DiskStore:
     def trim_free_extents(self) -> None:
         if self._is_open:
             self._payloads.trim_free_extents()
-
-    def get_payload_size(self) -> int:
-        return os.fstat(self._payloads.flush_payloads()).st_size
-
-    def protect_payloads(self, size: int) -> None:
-        self._payloads.protect_payloads(size)
 
     def write_payload(self, position: int, data: Buffer, *, mirrored: bool) -> None:
         self._payloads.write_payload(position, data, mirrored)
@@ -393,7 +391,6 @@ class DiskStore:
             position = self._payloads.allocate_extent(size)
             return "" if position >= 0 else describe_disk(self._writer.replica.payload_fd)
 
-        self._payloads.protect_payloads(0)
         # A freed extent with checksums becomes reusable only after the next commit.
         self._writer.submit_group(self._payloads.take_group(), wait=False)
         wait_for_space(attempt_allocation)

@@ -23,7 +23,7 @@ from lighttime.cluster.launch.deployment import Deployment, describe_takeover
 from lighttime.cluster.launch.epoch_proposal import EpochProposal
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.placement import failover as rules
-from lighttime.cluster.placement.epochs import check_host_names
+from lighttime.cluster.placement.epochs import HostInventory, check_host_names
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout, Origin
 from lighttime.cluster.remote.heartbeats import FailureDetector
@@ -35,6 +35,7 @@ _IDLE_INTERVAL_S: Final = 0.5
 # In heartbeat intervals.
 _RANK_DELAY: Final = 2
 _RETRY_DELAY_RANGE: Final = (2, 6)
+_REFUSAL_DELAY_FACTOR: Final = 3  # an attempt may read every log, so a lasting refusal is paced
 _logger: Final = logging.getLogger(__name__)
 
 
@@ -44,6 +45,7 @@ class SiteState(NamedTuple):
     origin: Origin
     active_epoch_id: str = ""
     is_standby: bool = False
+    awaited_names: frozenset[str] = frozenset()
 
 
 class FailoverSite(Protocol):
@@ -67,17 +69,26 @@ class _Proposal(EpochProposal):
     def _deactivate_host(self, host: Host) -> None:
         _require_daemon(host).suspend_nodes(self._layout.epoch)
 
+    def _plan_layout(
+        self, inventories: list[HostInventory], required_epoch: int, *, is_forced: bool
+    ) -> Layout:
+        next_layout = super()._plan_layout(inventories, required_epoch, is_forced=is_forced)
+        rules.check_replicas(self._layout, inventories, required_epoch)
+        return next_layout
+
     def _identify_epoch(self, next_layout: Layout) -> Layout:
         return rules.identify_failover(self._layout, next_layout, secrets.token_hex(8))
 
 
 class _Attempt:
-    """One reading of the `answering` hosts, and at most one proposal and deployment."""
+    """One reading of the hosts that have `heartbeats`, and at most one proposal and deployment."""
 
     def __init__(
-        self, site: FailoverSite, state: SiteState, answering: list[HostEntry], key: bytes
+        self, site: FailoverSite, state: SiteState, heartbeats: dict[str, Heartbeat], key: bytes
     ) -> None:
         self._site, self._origin, self._layout = site, state.origin, state.layout
+        self._awaited_names = rules.list_awaited_hosts(heartbeats)
+        answering = [host for host in state.layout.list_members() if host.name in heartbeats]
         known = EpochRecord(state.layout)
         self._voters = Voters.open_for_failover(known, answering, key, site.run_directory)
         self._daemons = {h.name: RemoteHost(h, key, state.layout.run_id) for h in answering}
@@ -91,8 +102,9 @@ class _Attempt:
     def change_epoch(self, hosts: list[HostEntry]) -> None:
         """Learn of a later epoch, or else begin one on `hosts` if there are any."""
         with contextlib.ExitStack() as resources:
-            for item in (self._voters, *self._daemons.values()):
-                resources.callback(item.close)
+            resources.callback(self._voters.close)
+            for daemon in self._daemons.values():
+                resources.callback(daemon.close)
             survey = self._voters.survey_voters()
             if not survey.record.has_epoch_of(self._layout):
                 self._site.learn_record(survey.record)
@@ -114,7 +126,7 @@ class _Attempt:
         usable_hosts = list(kept_hosts)
         if hosts != kept_hosts and not self._daemons[hosts[0].name].get_status().is_stopping:
             for host in hosts[len(kept_hosts) :]:
-                if not self._daemons[host.name].probe_hosts(usable_hosts):
+                if self._daemons[host.name].can_rejoin(usable_hosts):
                     usable_hosts.append(host)
         voter_names = {vote.name for vote in survey.votes.values()} - lost_names
         return rules.limit_added_hosts(layout, usable_hosts, voter_names)
@@ -122,9 +134,8 @@ class _Attempt:
     def _begin_epoch(self, survey: Survey, deployment: Deployment) -> None:
         layout, hosts = self._layout, deployment.layout.hosts
         statuses = deployment.map_hosts(lambda _, host: host.get_status())
-        if describe_takeover(layout, statuses) or not rules.is_failover_due(
-            layout, hosts, statuses
-        ):
+        is_due = rules.is_failover_due(layout, hosts, statuses, self._awaited_names)
+        if not is_due or describe_takeover(layout, statuses):
             return
         if all(host.voter_only for host in hosts):
             raise InputError("all connected hosts have `voter_only`")
@@ -146,7 +157,10 @@ class _Attempt:
     def _deploy_epoch(
         self, layout: Layout, deployment: Deployment, statuses: list[HostStatus]
     ) -> None:
-        """Only its proposer deploys an epoch, and only once. If that fails, another one follows."""
+        """Only its proposer deploys an epoch, and only once. If that fails, another one follows.
+
+        It uses the connections on which it read `statuses`, so no daemon has restarted since.
+        """
         is_stopping = layout.speed is not None and any(item.is_stopping for item in statuses)
 
         def install_epoch(index: int, host: Host) -> None:
@@ -188,6 +202,7 @@ class Failover:
             known_epoch=state.layout.epoch,
             active_epoch_id=state.active_epoch_id,
             is_proposing=self._attempt is not None,
+            awaited_names=state.awaited_names,
             silent_names=detector.list_silent_hosts(),
             steady_names=detector.list_steady_hosts(),
         )
@@ -262,7 +277,8 @@ class Failover:
         )
         self._inactive_time = math.inf if is_active else min(now, self._inactive_time)
         is_interrupted = state.is_standby or now > self._inactive_time + detector.timeout_s
-        if not (is_interrupted or rules.needs_other_hosts(layout, hosts)):
+        awaited_names = rules.list_awaited_hosts(heartbeats)
+        if not (is_interrupted or rules.needs_other_hosts(layout, hosts, awaited_names)):
             self._due_time, self.problem = math.inf, ""
             return []
         self._due_time = min(now, self._due_time)
@@ -282,20 +298,20 @@ class Failover:
     ) -> None:
         if time.monotonic() < self._retry_time:
             return
-        answering = [host for host in state.layout.list_members() if host.name in heartbeats]
-        attempt = self._attempt = _Attempt(self._site, state, answering, self._key)
+        attempt = self._attempt = _Attempt(self._site, state, heartbeats, self._key)
 
         def run_attempt() -> None:
-            problem = ""
+            problem, delay = "", random.uniform(*_RETRY_DELAY_RANGE) * detector.interval_s
             try:
                 attempt.change_epoch(hosts)
             except (OSError, InputError, RunError) as error:
                 problem = str(error) or repr(error)
+                if isinstance(error, InputError) and problem == self.problem:
+                    delay *= _REFUSAL_DELAY_FACTOR
             except RuntimeError:  # an exiting interpreter refuses work for a thread pool
                 if not self._closed.is_set():
                     raise
             finally:
-                delay = random.uniform(*_RETRY_DELAY_RANGE) * detector.interval_s
                 self._retry_time, self._attempt = time.monotonic() + delay, None
             if problem and problem != self.problem:
                 _logger.info("run %s: cannot fail over: %s", state.layout.run_id, problem)

@@ -26,6 +26,7 @@ from lighttime.cluster.manifest import (
     update_manifest,
     write_manifest,
 )
+from lighttime.cluster.placement.failover import can_attach_launcher
 from lighttime.cluster.placement.groups import choose_groups
 from lighttime.cluster.placement.layout import (
     Assignment,
@@ -35,14 +36,15 @@ from lighttime.cluster.placement.layout import (
     choose_mirror_host,
     strip_launcher_keys,
 )
-from lighttime.cluster.placement.mirrors import place_mirrored_nodes
+from lighttime.cluster.placement.mirrors import place_mirrored_nodes, place_second_mirrors
 from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
-from lighttime.cluster.remote.bootstrap import reach_daemons
+from lighttime.cluster.remote.bootstrap import DaemonProblem, connect_daemons, reach_daemons
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
 from lighttime.emulator.load_forecast import LoadForecast
 from lighttime.plan.directory_pin import pin_directory
+from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config import RunConfig
@@ -51,12 +53,56 @@ from lighttime.store.file_io import create_directory
 from lighttime.transport.cluster_key import read_key
 
 
+class SilentHostsError(InputError):
+    """Some daemons do not answer, but the run continues, so a launcher can still attach."""
+
+
 def hold_daemons(
     resources: contextlib.ExitStack, hosts: list[HostEntry], key: bytes
 ) -> list[Machine]:
     """Reach or start the daemons of `hosts`, and keep them from exiting until `resources` close."""
     clients = [resources.enter_context(contextlib.closing(DaemonClient(h, key))) for h in hosts]
     return reach_daemons(clients, key)
+
+
+def _can_attach_launcher(directory: Path, manifest: Manifest, key: bytes) -> bool:
+    """An attached launcher vouches for no restarted voter, so the others must be a majority."""
+    layout = manifest.layout
+    if manifest.failure or not (manifest.is_deployed or layout.base_epoch_id):
+        return False
+    with (
+        contextlib.closing(Deployment.connect(layout, key)) as deployment,
+        contextlib.closing(Voters.open_for_launcher(directory, manifest)) as voters,
+    ):
+        is_live = can_attach_launcher(layout, deployment.poll_hosts())
+        return is_live and voters.survey_voters().has_majority()
+
+
+def hold_recorded_daemons(
+    resources: contextlib.ExitStack, directory: Path, manifest: Manifest
+) -> HostsFile | None:
+    """Hold the daemons of the manifest's epoch, and return None if the epoch can keep them.
+
+    An unpaced run that was not stopped omits those without nodes that do not answer.
+    """
+    layout, key = manifest.layout, read_key(Path(manifest.key_file))
+    clients = [
+        resources.enter_context(contextlib.closing(DaemonClient(h, key))) for h in layout.hosts
+    ]
+    results = enumerate(connect_daemons(clients, key))
+    problems = {index: item.message for index, item in results if isinstance(item, DaemonProblem)}
+    if problems and _can_attach_launcher(directory, manifest, key):
+        names = ", ".join(map(layout.get_host_name, problems))
+        raise SilentHostsError(f"no daemon answers on {names}; the others continue the run")
+    is_stopped = manifest.is_stopping and not manifest.has_finished
+    if layout.speed is not None or is_stopped or problems.keys() & layout.node_hosts:
+        raise_problems(list(problems.values()))
+    hosts = [host for index, host in enumerate(layout.hosts) if index not in problems]
+    return (
+        HostsFile(hosts, Path(manifest.key_file), True, layout.failover_timeout)
+        if problems
+        else None
+    )
 
 
 def create_layout(
@@ -101,7 +147,12 @@ def create_layout(
             node_hosts, mirror_hosts = place_mirrored_nodes(forecast, groups, weights)
         else:
             node_hosts = place_nodes(forecast, groups, weights)
-    return msgspec.structs.replace(layout, node_hosts=node_hosts, mirror_hosts=mirror_hosts)
+    return msgspec.structs.replace(
+        layout,
+        node_hosts=node_hosts,
+        mirror_hosts=mirror_hosts,
+        second_mirror_hosts=place_second_mirrors(node_hosts, mirror_hosts, len(hosts)),
+    )
 
 
 def create_resource_model(run_config: RunConfig) -> ResourceModel:
@@ -151,7 +202,8 @@ def check_machines(
     combined = PreflightResult()
     witness_hosts = list_recording_witnesses(layout)
     for index in sorted({*layout.list_replica_hosts(), *witness_hosts}):
-        session_counts = layout.mirror_hosts.count(index), witness_hosts.count(index)
+        mirror_count = (layout.mirror_hosts + layout.second_mirror_hosts).count(index)
+        session_counts = mirror_count, witness_hosts.count(index)
         estimate = model.estimate_nodes(layout.get_nodes(index), *session_counts)
         name = f"host {layout.get_host_name(index)}" if layout.hosts else "this machine"
         result = check_resources(estimate, machines[index], name)

@@ -17,6 +17,7 @@ from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
 from lighttime.cluster.local.inventory import read_inventory
+from lighttime.cluster.local.mirroring import read_mirror_statuses
 from lighttime.cluster.local.process_lock import (
     ProcessLock,
     get_process_state,
@@ -87,6 +88,7 @@ class LocalHost:
             is_stopping=state.stop_path.exists(),
             is_removed=state.removed_path.exists(),
             failure=state.read_failure(),
+            mirror_statuses=read_mirror_statuses(state),
         )
         if inspect_processes:
             status.is_supervisor_paused = is_process_paused(supervisor_pid)
@@ -98,8 +100,6 @@ class LocalHost:
                 node.is_paused = is_process_paused(node.pid)
                 if node.pid and (disk := state.read_full_disk(node.node)):
                     status.full_disks[node.node] = disk
-                if node.pid and (reason := state.read_mirror_error(node.node)):
-                    status.mirror_errors[node.node] = reason
         status.sample_time = time.monotonic_ns()
         with contextlib.suppress(FileNotFoundError):
             table = StatusTable(state.table_path)
@@ -263,7 +263,7 @@ class LocalHost:
             self.state.supervisor_lock.signal_holder(signal_number)
 
     def _create_marker(self, path: Path) -> None:
-        retry_on_full_disk(self.state.directory, path.touch)
+        self.state.write_end_of_run(path.touch)
         sync_path(path.parent)
 
     def kill_nodes(self, epoch: int) -> None:
@@ -298,7 +298,12 @@ class LocalHost:
     def _activate_run(self) -> None:
         """The caller holds `lock` during the wait, so that a later `kill_nodes` takes effect."""
         state = self.state
-        retry_on_full_disk(state.directory, partial(write_record, state.active_path, True))
+        write_marker = partial(write_record, state.active_path, True)
+        if state.is_essential() or not state.stop_path.exists():
+            retry_on_full_disk(state.directory, write_marker)
+        else:
+            with contextlib.suppress(OSError):  # the nodes can close without this host
+                write_marker()
 
     def follow_stores(self, run_directory: Path) -> None:
         """Begin the work of `collect_results` while the nodes run."""

@@ -97,8 +97,8 @@ class ExchangeHeartbeat(RunRequest, frozen=True):
     heartbeat: Heartbeat
 
 
-class ProbeHosts(RunRequest, frozen=True):
-    """The reply is the result of `remote_host.probe_daemons`."""
+class CheckRejoin(RunRequest, frozen=True):
+    """The reply is whether the daemon can connect to all `hosts`, and its disk has space."""
 
     hosts: list[HostEntry]
 
@@ -169,6 +169,10 @@ class CollectResults(RunRequest, frozen=True):
     """Ledger, log and capture files follow the reply."""
 
 
+class CollectOpenLedgers(RunRequest, frozen=True):
+    """The ledger files of the readable stores follow the reply. The nodes need not have closed."""
+
+
 class CollectHeldBundles(RunRequest, frozen=True):
     """The files in RUN/held follow the reply, for those of `nodes` whose stores are readable."""
 
@@ -187,7 +191,7 @@ class RemoveRun(RunRequest, frozen=True):
     """Delete the files of a run whose results have been collected."""
 
 
-ExportRequest = CollectResults | CollectHeldBundles
+ExportRequest = CollectResults | CollectOpenLedgers | CollectHeldBundles
 AnyRequest = (
     DescribeMachine
     | RunTrial
@@ -195,7 +199,7 @@ AnyRequest = (
     | GetStatus
     | AskVoter
     | ExchangeHeartbeat
-    | ProbeHosts
+    | CheckRejoin
     | GetCommitExtents
     | GetInventory
     | ListReplicas
@@ -211,6 +215,7 @@ AnyRequest = (
     | KillNodes
     | SuspendNodes
     | CollectResults
+    | CollectOpenLedgers
     | CollectHeldBundles
     | ClaimMailboxes
     | RemoveRun

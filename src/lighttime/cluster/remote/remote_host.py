@@ -36,6 +36,7 @@ class DaemonClient:
 
     def __init__(self, entry: HostEntry, key: bytes) -> None:
         self.entry = entry
+        self.connect_timeout = CONNECT_TIMEOUT_S
         self._key = key
         self._connection: BlockingConnection | None = None
         self._is_aborted = False
@@ -104,7 +105,7 @@ class DaemonClient:
         try:
             if self._connection is None:
                 address = (self.entry.address, self.entry.port)
-                self._connection = open_connection(address, self._key, CONNECT_TIMEOUT_S)
+                self._connection = open_connection(address, self._key, self.connect_timeout)
             if self._is_aborted:
                 raise ConnectionAbortedError("the request was aborted")
             yield self._connection
@@ -156,9 +157,9 @@ class RemoteHost(DaemonClient):
         request = messages.ExchangeHeartbeat(self._run_id, name, heartbeat)
         return msgspec.msgpack.decode(self.send_request(request, timeout=timeout), type=Heartbeat)
 
-    def probe_hosts(self, entries: list[HostEntry]) -> dict[int, str]:
-        reply = self.send_request(messages.ProbeHosts(self._run_id, entries))
-        return msgspec.msgpack.decode(reply, type=dict[int, str])
+    def can_rejoin(self, entries: list[HostEntry]) -> bool:
+        reply = self.send_request(messages.CheckRejoin(self._run_id, entries))
+        return msgspec.msgpack.decode(reply, type=bool)
 
     def get_inventory(self) -> HostInventory:
         reply = self.send_request(messages.GetInventory(self._run_id))
@@ -210,6 +211,10 @@ class RemoteHost(DaemonClient):
     def collect_results(self, run_directory: Path) -> None:
         self.send_request(messages.CollectResults(self._run_id))
         self.download_files(run_directory, RESULT_DIRECTORY_NAMES)
+
+    def collect_open_ledgers(self, directory: Path) -> None:
+        self.send_request(messages.CollectOpenLedgers(self._run_id))
+        self.download_files(directory, ("ledger",))
 
     def collect_held_bundles(
         self, directory: Path, nodes: list[int], *, has_ended: bool, reads_mirrors: bool

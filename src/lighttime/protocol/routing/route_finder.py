@@ -111,7 +111,7 @@ class RouteFinder:
         router, hop_cost, expiry = self.router, self.get_hop_cost(), bundle.get_due_time()
         if 2 * bundle.encoded_size < previous.size or not previous.can_carry(bundle):
             return None
-        route = Route(router.search, router.node, [hop.window for hop in previous.hops])
+        route = router.create_route([hop.window for hop in previous.hops], bundle.encoded_size)
         route.project_bundle(
             self.now, bundle.encoded_size, self.ready_times, router.loads, self.priority, expiry
         )
@@ -265,7 +265,7 @@ class RouteFinder:
             )
         if not windows:
             return None
-        route = Route(router.search, router.node, windows)
+        route = router.create_route(windows, bundle.encoded_size)
         route.project_bundle(self.now, bundle.encoded_size, ready_times, None, 0, 0)
         return route if route.arrival < NEVER else None
 
@@ -291,7 +291,7 @@ class RouteFinder:
             )
             if not windows:
                 break
-            route = Route(router.search, router.node, windows)
+            route = router.create_route(windows, bundle.encoded_size)
             if self.add_outages(route, ready_times):
                 self.basis = BASIS_NEIGHBOR_SILENT
                 continue
@@ -382,13 +382,12 @@ class RouteFinder:
         """Return the worst window that a late bundle would miss, with no timely route after it.
 
         Its risk is the time that the bundle may need there, over the time that it has. Without such
-        a window, the result is (0, -1). With a `lead_time`, routes are timely for that much longer,
-        and small contacts do not count: they only delay a bundle.
+        a window, the result is (0, -1). With a `lead_time`, routes are timely for that much longer.
         """
         expiry += lead_time
         holding, router = bundle.holding, self.router
         size = max(bundle.encoded_size, holding.total_length)
-        late_time, sender = self.now, router.node
+        late_time = self.now
         risk, window = 0.0, -1
         for hop in route.hops:
             latency_count = _REPAIR_LATENCIES if router.losses.item(hop.first_row) else 0
@@ -399,12 +398,7 @@ class RouteFinder:
                 late_time = hop.end
                 if hop_risk > risk and not self._has_fallback(hop, bundle, size, expiry):
                     risk, window = hop_risk, hop.window
-            if sender != router.node and not lead_time:
-                hop_risk = 2 * hop.compute_flow_time(size) / (hop.get_pass_end() - hop.ready_time)
-                if hop_risk > max(1.0, risk):
-                    risk, window = hop_risk, hop.window
             late_time += hop.latency
-            sender = hop.receiver
         if late_time > expiry:
             risk = max(risk, (late_time - route.arrival) / (1 + expiry - route.arrival))
         return risk, window
