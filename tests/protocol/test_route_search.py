@@ -13,7 +13,12 @@ from lighttime.protocol.routing.cost_kernel import estimate_cost
 from lighttime.protocol.routing.cost_tables import NO_TABLE, CostTables, create_table_ring
 from lighttime.protocol.routing.kernel import search_route
 from lighttime.protocol.routing.primitives import WORKSPACE_FULL, WORKSPACE_WIDTH
-from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key, get_node_key
+from lighttime.protocol.routing.search import (
+    RouteSearch,
+    _encode_restrictions,
+    get_first_hop_key,
+    get_node_key,
+)
 from lighttime.scenario.generators.stress import generate_stress
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from tests.support.scenarios import make_run_config, make_scenario
@@ -223,3 +228,11 @@ def test_new_search_uses_a_replaced_ring_while_an_earlier_search_exists():
 def test_airtime_beyond_64_bits_does_not_wrap_around():
     plan = make_scenario([("a", "b", 0, 10, 1), ("a", "b", 10, 20, 8e9)]).plan
     assert make_search(plan).find_route(0, 1, 0, 2 * 10**9) == (14 * SECOND, [1])
+
+
+@pytest.mark.parametrize("key_count", [3, 500])
+def test_restrictions_are_encoded_by_ascending_key(key_count):
+    ready_times = {7919 * index % 1009 - 100: index for index in range(key_count)}
+    rows = _encode_restrictions(ready_times)
+    assert list(map(tuple, rows.tolist())) == sorted(ready_times.items())
+    assert rows.flags.c_contiguous and not rows.flags.writeable
