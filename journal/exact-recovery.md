@@ -1,5 +1,7 @@
 # Exact recovery
 
+[Global checkpoints](global-checkpoints.md) have replaced the frame logs and per-node recomputation of this entry.
+
 ## Problem
 
 One SIGKILL changed a replay's result. Halcyon with 2 h lifetimes delivered 166,703 bundles, and four
