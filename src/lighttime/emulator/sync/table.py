@@ -18,7 +18,7 @@ WORD_SIZE: Final = 8
 
 # The first cache line of a row, which other processes write.
 WAIT_STATE: Final = 0  # one of the states in `wakeup`
-HAS_INPUT: Final = 1  # 1 if the node must read its sockets
+HAS_INPUT: Final = 1  # 1 if the node must read its sockets; senders set it before they post
 GRANT_NUMBER: Final = 2  # a report that has the latest one acknowledges all grants
 GRANT_SAFE_TIME: Final = 3
 SYNC_REQUEST: Final = 4  # 1 if a neighbor waits until this node has synced its store
@@ -64,7 +64,8 @@ _ARRAY_COUNT: Final = 5
 # Columns of `SyncTable.slots`; see `dispatch`. Slot numbers start at 1.
 MAX_SLOT_COUNT: Final = 256
 CORE_MASK_WIDTH: Final = 16
-SLOT_OWNER: Final = 0
+SLOT_OWNER: Final = 0  # negative while another task is presumed to have the core
+SLOT_TIME: Final = 1  # the wall time at which the owner changed
 SLOT_CORE: Final = 16  # a `cpu_set_t`
 SLOT_WIDTH: Final = SLOT_CORE + CORE_MASK_WIDTH
 # Columns of its row 0.
