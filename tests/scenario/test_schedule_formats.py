@@ -12,6 +12,7 @@ from lighttime.plan.constants import HOUR, MILLISECOND, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import parse_duration
 from lighttime.scenario.conversion import load_plan_file
+from lighttime.scenario.formats.options import PlanOptions
 from tests.support.commands import capture_command
 from tests.support.input_files import PLAN_TITLES, load_plan_text, load_scenario_text
 
@@ -171,6 +172,32 @@ def test_date_and_time_cells_are_combined(tmp_path):
     assert (list_rows(contacts), contacts.epoch) == (list_rows(expected), expected.epoch)
 
 
+def test_merged_cells_of_data_share_their_value(tmp_path):
+    rows = [
+        ["2031, week 9"],
+        ["From", "To", "Start", "End", "Rate", "Reverse rate", "Delay", "Band", "Status"],
+        [None, None, "s", "s", "kbit/s", "kbit/s", "s"],
+        ["a", "b", 0, 10, 8, None, 0, "X", "confirmed"],
+        [None, None, 20, 30, 16, 1, 0, None, "confirmed"],
+        [],  # part of the cells above it
+        ["a", "b", 40, 50, 8, 1, 0, "X", "cancelled"],
+        ["a", "b", 60, 70, 8, 1, 0, "X"],
+    ]
+    path = save_workbook(tmp_path / "plan.xlsx", {"Passes": rows})
+    ranges = "A1:I1", "A2:A3", "H2:H3", "A4:A6", "B4:B6", "E4:F4", "H4:H6", "I7:XFD1048576"
+    cells = "".join(f'<mergeCell ref="{item}"/>' for item in ranges)
+    element = f"</sheetData><mergeCells>{cells}</mergeCells>".encode()
+    replace_part(path, "xl/worksheets/sheet2.xml", b"</sheetData>", element)
+    contacts = load_plan_file(path, PlanOptions(two_way=True))[0]
+    assert sorted(list_rows(contacts)) == [
+        ("a", "b", 0, 10, 8000, 0),
+        ("a", "b", 20, 30, 16_000, 0),
+        ("b", "a", 0, 10, 8000, 0),
+        ("b", "a", 20, 30, 1000, 0),
+    ]
+    assert contacts.link_types == ["X"]
+
+
 def test_scenario_names_its_sheets(tmp_path):
     products = [["time", "source", "destination", "size (kB)"], [START, "probe", 14, 3]]
     path = save_workbook(tmp_path / "week.xlsx", {"Passes": SHEET, "Data #1": products})
@@ -243,6 +270,14 @@ def test_schedule_has_a_contact_per_data_service_in_station_time(tmp_path):
     ]
     assert contacts.link_types == ["X"]
     assert sum("is skipped" in warning for warning in contacts.warnings) == 2
+
+
+def test_recorded_telemetry_is_a_downlink_and_an_unknown_service_causes_a_warning(tmp_path):
+    services = ["OFFLINE-TMRECORDING", "TELECOMAND", "DOPPLER"]
+    contacts = load_schedule(tmp_path, format_activity(2, services))
+    assert list_rows(contacts) == [("probe", "A1", 0, 3600, 500_000, 600)]
+    (warning,) = (item for item in contacts.warnings if "serviceType" in item)
+    assert "xml:4: the serviceType 'TELECOMAND' gives no contact" in warning
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,11 @@ from lighttime.scenario.formats.xml_file import create_xml_parser
 MAX_FILE_SIZE: Final = 200_000_000
 _UNALLOCATED_USERS: Final = ("UNALLOCATED", "PROVIDER-CSSS")
 _UNBOOKED_STATUSES: Final = ("AVAILABLE", "UNAVAILABLE")
-_IS_DOWNLINK: Final = {"TELEMETRY": True, "OFFLINE-TM-RECORDING": True, "TELECOMMAND": False}
+_IS_DOWNLINK: Final = {"TELEMETRY": True, "OFFLINE-TMRECORDING": True, "TELECOMMAND": False}
+_SERVICES_WITHOUT_DATA: Final = (
+    "APA-AZ/EL", "APA-X/Y", "DELTADOR", "DOPPLER", "OFFLINE-TMPROVISION", "RANGING", "RESERVED",
+    "RF-ONLY", "TEST", "UNUSED", "VLBI",
+)  # fmt: skip
 
 
 class _Element(NamedTuple):
@@ -92,11 +96,15 @@ def _add_activity(reader: LineReader, user: str, station: str, activity: _Elemen
     start, end = (
         parse_timestamp(activity.get_value(key)) for key in ("beginningOfTrack", "endOfTrack")
     )
-    services = [
-        (_IS_DOWNLINK[kind], service.attributes.get("frequencyBand", "").strip())
-        for service in activity.find_all("serviceInfo")
-        if (kind := service.get_value("serviceType").upper()) in _IS_DOWNLINK
-    ]
+    services = []
+    for service in activity.find_all("serviceInfo"):
+        if (kind := service.get_value("serviceType").upper()) in _IS_DOWNLINK:
+            band = service.attributes.get("frequencyBand", "").strip()
+            services.append((_IS_DOWNLINK[kind], band))
+        elif kind not in _SERVICES_WITHOUT_DATA:
+            reader.add_warning(
+                f"the serviceType {kind!r} gives no contact; only {', '.join(_IS_DOWNLINK)} do"
+            )
     if not services:
         reader.add_warning(f"an activity without {' or '.join(_IS_DOWNLINK)} is skipped")
     for is_downlink, band in dict.fromkeys(services):

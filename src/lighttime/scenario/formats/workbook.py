@@ -70,18 +70,70 @@ def _select_sheet(path: Path, workbook: Any, name: str | None) -> Any:
     return sheets[(names or [*sheets])[0]]
 
 
-def _iterate_rows(path: Path, sheet_name: str | None, *, has_formulas: bool) -> Iterator[Any]:
+@contextlib.contextmanager
+def _open_sheet(path: Path, sheet_name: str | None, *, has_formulas: bool) -> Iterator[Any]:
     from openpyxl import load_workbook  # it takes 0.2 s
 
     workbook = load_workbook(path, read_only=True, data_only=not has_formulas, keep_links=False)
     with contextlib.closing(workbook):
-        cell_count = 0
-        for row in _select_sheet(path, workbook, sheet_name).rows:
-            if (cell_count := cell_count + max(1, len(row))) > MAX_CELL_COUNT:
-                raise InputError(
-                    f"{path}: the sheet has over {MAX_CELL_COUNT:,} cells; save it as UTF-8 CSV"
-                )
-            yield row
+        yield _select_sheet(path, workbook, sheet_name)
+
+
+def _check_cell_count(path: Path, cell_count: int) -> None:
+    if cell_count > MAX_CELL_COUNT:
+        raise InputError(
+            f"{path}: the sheet has over {MAX_CELL_COUNT:,} cells; save it as UTF-8 CSV"
+        )
+
+
+def _iterate_rows(path: Path, sheet: Any) -> Iterator[Any]:
+    cell_count = 0
+    for row in sheet.rows:
+        _check_cell_count(path, cell_count := cell_count + max(1, len(row)))
+        yield row
+
+
+def _list_merged_ranges(path: Path, sheet: Any) -> list[tuple[range, range]]:
+    """Return the row and column indexes of each range, which a read-only sheet does not list."""
+    from openpyxl.worksheet.cell_range import CellRange
+
+    ranges = []
+
+    def add_range(name: str, attributes: dict[str, str]) -> None:
+        if name.endswith(" mergeCell"):
+            left, top, right, bottom = CellRange(attributes["ref"]).bounds
+            ranges.append((range(top - 1, bottom), range(left - 1, right)))
+
+    with sheet._get_source() as file:
+        if b"mergeCell" in (content := file.read()):
+            parser = create_xml_parser(str(path))
+            parser.StartElementHandler = add_range
+            parser.Parse(content, True)
+    return ranges
+
+
+def _fill_merged_ranges(
+    path: Path, rows: list[list[str]], ranges: list[tuple[range, range]]
+) -> None:
+    """Copy the value of each range that starts in a row of data to its other cells.
+
+    A row of titles has no cell that starts with a digit. Rows and columns without a value of
+    their own only enlarge the merged cells, and stay empty.
+    """
+    counts = [sum(map(bool, row)) for row in rows]
+    has_number = [any(cell[:1].isdigit() for cell in row) for row in rows]
+    used_columns = {index for row in rows for index, cell in enumerate(row) if cell}
+    width, cell_count = max(used_columns, default=0) + 1, 0
+    for row_indexes, indexes in ranges:
+        top, left = row_indexes.start, indexes.start
+        if top >= len(rows) or left >= len(rows[top]) or counts[top] < 2 or not has_number[top]:
+            continue
+        row_indexes, indexes = row_indexes[: len(rows) - top], indexes[: max(0, width - left)]
+        _check_cell_count(path, cell_count := cell_count + len(row_indexes) * indexes.stop)
+        for row in (rows[row_index] for row_index in row_indexes if counts[row_index]):
+            row += [""] * (indexes.stop - len(row))
+            for index in used_columns.intersection(indexes):
+                row[index] = rows[top][left]
 
 
 def _format_cell(cell: Any) -> str:
@@ -102,10 +154,15 @@ def _format_cell(cell: Any) -> str:
 
 def _read_cells(path: Path, sheet_name: str | None) -> list[list[str]]:
     rows, formulas = list[list[str]](), []
-    for row in _iterate_rows(path, sheet_name, has_formulas=True):
-        formulas += [(len(rows), index) for index, cell in enumerate(row) if cell.data_type == "f"]
-        rows.append([*map(_format_cell, row)])
-    results = [*_iterate_rows(path, sheet_name, has_formulas=False)] if formulas else []
+    with _open_sheet(path, sheet_name, has_formulas=True) as sheet:
+        for row in _iterate_rows(path, sheet):
+            formulas += [(len(rows), i) for i, cell in enumerate(row) if cell.data_type == "f"]
+            rows.append([*map(_format_cell, row)])
+        merged_ranges = _list_merged_ranges(path, sheet)
+    results = []
+    if formulas:
+        with _open_sheet(path, sheet_name, has_formulas=False) as sheet:
+            results = [*_iterate_rows(path, sheet)]
     for row_index, index in formulas:
         cell = results[row_index][index]
         if cell.value is None and cell.data_type == "n":
@@ -114,6 +171,8 @@ def _read_cells(path: Path, sheet_name: str | None) -> list[list[str]]:
                 "open the workbook in a spreadsheet program, and save it"
             )
         rows[row_index][index] = _format_cell(cell)
+    if merged_ranges:
+        _fill_merged_ranges(path, rows, merged_ranges)
     return rows
 
 

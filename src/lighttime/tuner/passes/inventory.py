@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from lighttime.plan.constants import SECOND
+from lighttime.plan.delay_steps import round_receive_time
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.scenario.antennas import (
     AntennaUse,
@@ -53,14 +54,17 @@ def describe_track(scenario: Scenario, track: Track) -> tuple[str, str, str]:
     """Return the nodes, the start and the end of `track`, in the times of the scenario's files."""
     plan, reference = scenario.plan, scenario.time_reference
 
-    def get_offset(contact: NewContact) -> int:
-        is_received = contact.destination in reference and contact.source not in reference
-        return contact.delay * is_received + scenario.start * (not plan.has_epoch)
+    def convert_time(contact: NewContact, time: int) -> int:
+        if contact.destination in reference and contact.source not in reference:
+            time += contact.delay
+            if plan.has_linear_delays:
+                time = round_receive_time(time, contact.delay)
+        return time + scenario.start * (not plan.has_epoch)
 
     return (
         "<->".join(plan.nodes[node].name for node in track.nodes),
-        describe_plan_time(plan, min(item.start + get_offset(item) for item in track.contacts)),
-        describe_plan_time(plan, max(item.end + get_offset(item) for item in track.contacts)),
+        describe_plan_time(plan, min(convert_time(item, item.start) for item in track.contacts)),
+        describe_plan_time(plan, max(convert_time(item, item.end) for item in track.contacts)),
     )
 
 

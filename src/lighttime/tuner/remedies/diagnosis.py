@@ -28,6 +28,7 @@ from lighttime.tuner.remedies.plan_changes import (
     Series,
     describe_links,
     find_binding_resources,
+    find_busy_links,
     list_deferral_series,
     list_limit_series,
     list_pass_series,
@@ -86,7 +87,7 @@ def describe_proof(plan: Plan, proof: CapacityBound, scope: str) -> Diagnosis:
 
 
 def _describe_use(plan: Plan, actual: ContactTable, outcome: Outcome) -> Diagnosis:
-    nodes, links = find_binding_resources(plan, None, outcome)
+    nodes, links = find_binding_resources(plan, None, outcome)[0], find_busy_links(plan, outcome)
     names = [f"{plan.nodes[node].name} storage" for node in nodes]
     names += [describe_links(plan, links)] * bool(links)
     lines = [

@@ -10,6 +10,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.constants import SECOND
+from lighttime.plan.delay_steps import round_receive_time
 from lighttime.plan.model import Plan
 from lighttime.plan.units import format_duration
 from lighttime.replay.outcome import Outcome
@@ -133,8 +134,10 @@ class PassRequests:
 
     def _describe_time(self, link: int, template_time: int, time: int) -> str:
         """Return the transmit time `time` as the file has it for the contact at `template_time`."""
-        time += self._get_file_offset(link, template_time)
-        plan = self._plan
+        plan, offset = self._plan, self._get_file_offset(link, template_time)
+        time += offset
+        if offset and plan.has_linear_delays:
+            time = round_receive_time(time, offset)
         return describe_plan_time(plan, time + self._scenario.start * (not plan.has_epoch))
 
     def _describe_pass(self, row: int, template_time: int, start: int) -> str:

@@ -43,11 +43,22 @@ def describe_links(plan: Plan, links: Sequence[int]) -> str:
     return join_names(compress_names({names[link]: "" for link in links}, names))
 
 
+def find_busy_links(plan: Plan, outcome: Outcome) -> tuple[int, ...]:
+    """Return the links whose utilization is near the highest one."""
+    table = plan.contacts
+    contact_time = np.bincount(table.link, table.end - table.start, len(plan.link_source))
+    utilization = np.array(outcome.airtime) / np.maximum(contact_time, 1)
+    is_busy = utilization > BINDING_UTILIZATION * utilization.max(initial=0)
+    return tuple(np.flatnonzero(is_busy).tolist())
+
+
 def find_binding_resources(
     plan: Plan, proof: CapacityBound | None, outcome: Outcome
 ) -> tuple[list[int], tuple[int, ...]]:
-    """Return the nodes and the links in the minimum cut of `proof`, and those heavily used."""
-    table = plan.contacts
+    """Return the nodes and the links in the minimum cut of `proof`, and those heavily used.
+
+    The links include both directions.
+    """
     hops = list(zip(plan.link_source.tolist(), plan.link_destination.tolist(), strict=True))
     cut = {(item.node, item.peer) for item in proof.bottlenecks} if proof else set()
     too_small = {
@@ -63,10 +74,8 @@ def find_binding_resources(
         or index in too_small
         or peak >= BINDING_UTILIZATION * node.storage_bytes
     ]
-    contact_time = np.bincount(table.link, table.end - table.start, len(hops))
-    utilization = np.array(outcome.airtime) / np.maximum(contact_time, 1)
-    is_busy = utilization > BINDING_UTILIZATION * utilization.max(initial=0)
-    pairs = {frozenset(hop) for link, hop in enumerate(hops) if is_busy[link] or hop in cut}
+    busy_links = set(find_busy_links(plan, outcome))
+    pairs = {frozenset(hop) for link, hop in enumerate(hops) if link in busy_links or hop in cut}
     return nodes, tuple(link for link, hop in enumerate(hops) if frozenset(hop) in pairs)
 
 
