@@ -4,14 +4,20 @@ A node reads its future only through a `Timeline`, so `EmulatedNode.load_timelin
 journal/timeline.md has the reasons for this design.
 """
 
+import weakref
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Flow, Plan
+from lighttime.plan.priority_changes import PriorityChange
 from lighttime.plan.settings import Settings
 from lighttime.scenario.intervals import has_equal_rows
 from lighttime.scenario.run_config import Crash, PlanRevision, RunConfig
+
+# By the identity of a live run's input, and of a plan's contacts and flows. The nodes of a process
+# share a plan, and thus its caches.
+_KNOWN_PLANS: Final[dict[int, dict[tuple[int, int], Plan]]] = {}
 
 
 class Stage(NamedTuple):
@@ -22,17 +28,19 @@ class Stage(NamedTuple):
     settings: Settings
     flows: list[Flow]  # the list of the previous stage, unless the forecast changes
     seed: int  # of the segment losses
+    priority_changes: list[PriorityChange]  # including those of the earlier stages
 
 
 def _list_stages(run_config: RunConfig) -> list[Stage]:
     branch, flows = run_config.branch, run_config.plan.flows
-    last = Stage(0, run_config.radio, run_config.settings, flows, run_config.seed)
+    last = Stage(0, run_config.radio, run_config.settings, flows, run_config.seed, [])
     if branch is None:
         return [last]
     source = branch.source
     past_flows = source.flows if source.change.products else flows
-    first = Stage(0, branch.radio, run_config.settings, past_flows, source.past_seed)
-    last = last._replace(time=source.time, settings=branch.settings)
+    first = Stage(0, branch.radio, run_config.settings, past_flows, source.past_seed, [])
+    changes = branch.priority_changes
+    last = last._replace(time=source.time, settings=branch.settings, priority_changes=changes)
     return [first, last] if source.time else [last]
 
 
@@ -54,10 +62,15 @@ class Timeline:
 
     def build_known_plan(self, revision: PlanRevision, time: int) -> Plan:
         """Return the plan of a node that has `revision` at `time`."""
-        plan = self.run_config.plan
-        if not self.run_config.revisions:
-            return plan
-        return replace(plan, contacts=revision.contacts, flows=self.get_stage(time).flows)
+        run_config, flows = self.run_config, self.get_stage(time).flows
+        if not run_config.revisions:
+            return run_config.plan
+        if id(run_config) not in _KNOWN_PLANS:
+            weakref.finalize(run_config, _KNOWN_PLANS.pop, id(run_config), None)
+        plans, key = _KNOWN_PLANS.setdefault(id(run_config), {}), (id(revision.contacts), id(flows))
+        if key not in plans:
+            plans[key] = replace(run_config.plan, contacts=revision.contacts, flows=flows)
+        return plans[key]
 
     def list_changed_links(self, node: int, time: int) -> list[int]:
         """Return the links of `node` whose radio schedule a stage replaces at `time`."""

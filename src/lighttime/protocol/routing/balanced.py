@@ -2,17 +2,22 @@
 
 from typing import Final
 
+import numpy as np
+
 from lighttime.protocol.context import Context
+from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE, scale_loss
 from lighttime.protocol.routing.graph import MIN_HOP_COST
 from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import OutageTable
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.quotas import QuotaTable
 from lighttime.protocol.routing.reservations import load_reservations
-from lighttime.protocol.routing.route import WindowLoads
+from lighttime.protocol.routing.route import Route, RouteHop, WindowLoads
 from lighttime.protocol.routing.search import RouteSearch
 
 _MIN_PRUNE_COUNT: Final = 64
+_MIN_INTACT_SHARE: Final = 0.001  # of a link's segments; it keeps the airtime finite
 
 FallbackKey = tuple[int, int, int, int]
 
@@ -38,6 +43,8 @@ class BalancedRouter(Router):
         )
         self.policies = PolicyRestrictions(plan, self.search)
         self.quotas = QuotaTable(tables.get("quotas"), node, self.search)
+        # The quotas cannot carry the whole forecast.
+        self.is_overloaded: bool = "overload" in tables and bool(tables["overload"][0])
         self.reservations = load_reservations(tables.get("reservations"), node)
         self.loads = WindowLoads(node, tables.get("transit_load"))
         # For bulk and normal bundles, for expedited ones, and for those without slack.
@@ -48,6 +55,42 @@ class BalancedRouter(Router):
         # (size, arrival) of a route, by its node, start time, destination and policy index.
         self.fallbacks: dict[FallbackKey, tuple[int, int]] = {}
         self._prune_count = _MIN_PRUNE_COUNT
+
+    def create_route(self, windows: list[int], bundle_size: int) -> Route:
+        """Return a route whose streams have the repairs for bundles of `bundle_size` bytes.
+
+        The windows' rates have the loss of small segments. They still decide whether a bundle
+        fits, as its repairs can take a later pass.
+        """
+        route = Route(self.search, self.node, windows)
+        segment_size = min(self.segment_size, bundle_size)
+        if segment_size > REFERENCE_SEGMENT_SIZE:
+            for hop in route.hops:
+                loss: float = self.losses.item(hop.first_row)
+                intact_share = max(_MIN_INTACT_SHARE, 1.0 - scale_loss(loss, segment_size))
+                hop.flow_time = max(hop.flow_time, hop.byte_time * (1.0 - loss) / intact_share)
+                route.byte_time = max(route.byte_time, hop.flow_time)
+        return route
+
+    def find_reserved_rank(self, hop: RouteHop, bundle: BundleRange, fallback_arrival: int) -> int:
+        """Return a rank on `hop` that precedes the reservations which can yield to `bundle`.
+
+        Their submissions are due later, and do not expire if they arrive at `fallback_arrival`.
+        """
+        holding, rank = bundle.holding, 1
+        for (stream, sequence, _), reservation in self.reservations.items():
+            flow = self._plan.flows[stream]
+            if reservation.next_hop == hop.receiver and flow.priority == holding.priority:
+                created = flow.get_time(sequence)
+                expiry = min(self.plan_end, created + flow.get_lifetime(sequence))
+                if reservation.due_time < hop.get_pass_end() and (
+                    flow.destination.node != holding.destination
+                    or expiry < fallback_arrival
+                    or created + flow.get_deadlines(np.array([sequence]))[0]
+                    <= bundle.get_due_time()
+                ):
+                    rank = max(rank, reservation.due_time + 1)
+        return rank
 
     def add_fallback(self, now: int, key: FallbackKey, size: int, arrival: int) -> None:
         if len(self.fallbacks) >= self._prune_count:
