@@ -12,7 +12,7 @@ from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.submission_table import read_submissions
 from lighttime.analysis.summary import format_verdict, read_summary
 from lighttime.emulator.in_process import Simulation
-from lighttime.emulator.smoke_test import measure_delivered_size
+from lighttime.emulator.smoke_test import measure_delivery
 from lighttime.ledger import schema
 from lighttime.tuner.confirmation import Confirmation
 from lighttime.tuner.sweep.output import build_frame, format_sweep
@@ -84,7 +84,7 @@ def test_trial_and_check(run, arrived_size):
     outcome = measure_run(run)
     assert (outcome.delivered_bytes, outcome.missed_count) == (arrived_size, 5)
     assert not (outcome.is_complete or outcome.is_on_time)
-    assert measure_delivered_size(run.plan, run.run_config.settings) == arrived_size
+    assert measure_delivery(run.plan, run.run_config.settings).size == arrived_size
 
 
 def test_sweep_says_that_best_effort_loss_ends_the_margin(run):

@@ -6,7 +6,7 @@ import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import Simulation
-from lighttime.emulator.smoke_test import measure_delivered_size
+from lighttime.emulator.smoke_test import measure_delivery
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, HOUR, NORMAL, SECOND
 from lighttime.scenario.intervals import select_rows
@@ -158,7 +158,7 @@ def test_replay_of_check_does_not_foresee_a_plan_update():
     scenario = make_scenario(make_hourly_passes(2e6), [flow], **options)
     expected_size = RecordedRun(build_run_config(scenario)).sum_field(schema.DELIVER, "size")
     arguments = scenario.plan, scenario.settings, scenario.revisions
-    assert measure_delivered_size(*arguments) == expected_size == 0
+    assert measure_delivery(*arguments).size == expected_size == 0
 
 
 def test_death_before_the_first_commit_excuses_the_lost_frames():

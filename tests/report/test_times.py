@@ -5,14 +5,17 @@ import re
 from datetime import UTC, datetime
 from random import Random
 
+import numpy as np
 import polars as pl
 import pytest
 
 from lighttime.analysis import submission_table
 from lighttime.analysis.explain.bundle import explain_bundle
+from lighttime.analysis.explain.history import _describe_copy_record
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.submission_table import read_submissions
 from lighttime.client import Client
+from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
@@ -120,6 +123,20 @@ def test_route_choice_names_its_reason_and_the_alternative(tmp_path):
     )
     assert first.endswith("; on idle links it would arrive 1 h later via late")
     assert second == "  why: no other onward neighbor has a planned route"
+
+
+@pytest.mark.parametrize(("arrival", "expected"), [(99, False), (101, True)])
+def test_projection_in_the_past_is_omitted(listed_run, arrival, expected):
+    record = {"kind": schema.QUEUE, "time": 100 * SECOND, "peer": 0, "reason": schema.QUEUED_NEW}
+    record["projected_arrival"] = arrival * SECOND
+    assert ("projected delivery" in _describe_copy_record(listed_run, record, 0, 0)) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/storage-chart-omits-unrouted-submissions.md")
+def test_storage_of_a_source_counts_from_the_submission(tmp_path):
+    run_config = make_run_config(both_ways("a", "b", 3000, 9000), [make_flow("a", "b")])
+    run = create_run(tmp_path, run_config)
+    assert run.find_peak_storage(0, np.array([10, 20]) * SECOND).item() > 0
 
 
 def test_live_run_projects_the_arrival(tmp_path, capsys):

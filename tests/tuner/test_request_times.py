@@ -1,6 +1,7 @@
 """Requests and diagnoses name the contacts of a plan in receive time with changing delays."""
 
 import lighttime
+from lighttime.emulator.smoke_test import measure_delivery
 from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.passes.advice import list_candidate_requests
@@ -21,7 +22,7 @@ def make_row(start, end, delay, end_delay):
     }
 
 
-def replay_overloaded_pass():
+def replay_overloaded_pass(**flow_keys):
     scenario = lighttime.build_scenario(
         [make_row("04:00", "04:40", 700, 700.3)],
         candidate_passes=[make_row("06:00", "07:00", 700.9, 700.5)],
@@ -30,6 +31,7 @@ def replay_overloaded_pass():
         files={"time_reference": "DSS-14", "two_way": True},
         flows=[
             {"source": "probe", "destination": "DSS-14", "size": "1 MB", "interval": 60, "count": 6}
+            | flow_keys
         ],
     )
     run_config = build_run_config(scenario, payload_mode="virtual")
@@ -57,3 +59,8 @@ def test_idle_direction_is_not_heavily_used():
     _, plan, outcome = replay_overloaded_pass()
     assert [*map(plan.format_link, find_busy_links(plan, outcome))] == ["probe->DSS-14"]
     assert len(find_binding_resources(plan, None, outcome)[1]) == 2
+
+
+def test_replay_of_check_counts_late_bundles():
+    scenario, plan, _ = replay_overloaded_pass(count=3, deadline="4 h 10 min")
+    assert measure_delivery(plan, scenario.settings) == (3_000_000, 2)

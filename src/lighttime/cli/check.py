@@ -61,7 +61,7 @@ def check_command(
     """Validate a scenario; show its capacity bound, proved limit, disk and memory."""
     from lighttime.analysis.shortened_passes import tabulate_shortened_passes
     from lighttime.cli.feasibility import assess_scenario, check_flows, describe_capacity
-    from lighttime.emulator.smoke_test import measure_delivered_size
+    from lighttime.emulator.smoke_test import measure_delivery
     from lighttime.plan.document import raise_problems
     from lighttime.plan.settings_file import describe_unused_patterns, load_settings
     from lighttime.scenario.description import describe_plan
@@ -92,10 +92,9 @@ def check_command(
     with track_stage("checking the routes and the capacity"), ThreadPoolExecutor(1) as executor:
         capacity = None if problems else executor.submit(assess_scenario, scenario, plan, settings)
         revisions, seed = scenario.revisions, scenario.seed
-        delivered_size = (
-            None if problems else measure_delivered_size(plan, settings, revisions, seed)
-        )
-        is_delivered = delivered_size == sum(flow.count_bytes(plan.end) for flow in plan.flows)
+        delivery = None if problems else measure_delivery(plan, settings, revisions, seed)
+        offered_size = sum(flow.count_bytes(plan.end) for flow in plan.flows)
+        is_delivered = delivery is not None and delivery.size == offered_size
         flow_warnings = check_flows(
             plan, settings, revisions, seed, can_replay=not (problems or is_delivered)
         )
@@ -105,7 +104,7 @@ def check_command(
         warnings += list_small_store_warnings(plan, settings)
     if capacity:
         assessment, actual = capacity.result()
-        text, capacity_warnings = describe_capacity(assessment, delivered_size)
+        text, capacity_warnings = describe_capacity(assessment, delivery)
         typer.echo(f"{scenario.name}: {describe_plan(plan)}\n{text}")
         warnings += capacity_warnings
         warnings += _print_resources(replace(run_plan, contacts=actual), settings, payload)

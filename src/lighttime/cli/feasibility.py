@@ -2,10 +2,10 @@
 
 from dataclasses import replace
 
-from lighttime.emulator.smoke_test import find_undelivered_flows
+from lighttime.emulator.smoke_test import Delivery, find_undelivered_flows
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
-from lighttime.plan.units import describe_size
+from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.reachability import find_flow_warnings
 from lighttime.scenario.resolve import resolve_contacts
@@ -37,14 +37,16 @@ def assess_scenario(
 
 
 def describe_capacity(
-    capacity: CapacityAssessment, delivered_size: int | None
+    capacity: CapacityAssessment, delivery: Delivery | None
 ) -> tuple[str, list[str]]:
     """Return the bound, its limit and the result of a replay, and a warning of a shortfall."""
     offered_size = capacity.offered_bytes
     replay = "too large for `check`; the bound is only an upper limit, and `run` shows what arrives"
     warnings = []
-    if delivered_size is not None:
-        replay = f"{describe_size(delivered_size)} delivered as planned, with these settings"
+    if delivery is not None:
+        replay = f"{describe_size(delivery.size)} delivered as planned, with these settings"
+        if delivery.late_count:
+            replay += f"; {format_count(delivery.late_count, 'bundle')} after the deadline"
     if shortfall := offered_size - max(capacity.planned_bytes, capacity.actual_bytes):
         warnings.append(f"at least {describe_size(shortfall)} cannot be delivered by any routing")
     elif shortfall := offered_size - capacity.planned_bytes:
@@ -52,9 +54,9 @@ def describe_capacity(
             f"the planned contacts are {describe_size(shortfall)} short; only the actual ones "
             "admit all traffic"
         )
-    elif delivered_size is not None and delivered_size < offered_size:
+    elif delivery is not None and delivery.size < offered_size:
         warnings.append(
-            f"{describe_size(offered_size - delivered_size)} does not arrive in a replay without "
+            f"{describe_size(offered_size - delivery.size)} does not arrive in a replay without "
             "faults, although the bound admits it; the report of a run shows where it is lost"
         )
     lines = [

@@ -6,12 +6,13 @@ loss, storage reserves, and fragments that fit no contact or store.
 
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Final
+from typing import Final, NamedTuple
 
+import numpy as np
 from msgspec import structs
 
 from lighttime.emulator.in_process import Simulation
-from lighttime.ledger.columns import FIRST_FIELD_COLUMN, KIND_COLUMN, convert_rows
+from lighttime.ledger.columns import FIRST_FIELD_COLUMN, KIND_COLUMN, TIME_COLUMN, convert_rows
 from lighttime.ledger.schema import DELIVER
 from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import Flow, IntArray, Plan
@@ -26,6 +27,11 @@ _MAX_FLOW_COUNT: Final = 32
 _MAX_BUNDLE_COUNT: Final = 2000
 _MAX_EVENT_COUNT: Final = 50_000
 _STEP_COUNT: Final = 1000
+
+
+class Delivery(NamedTuple):
+    size: int  # of the payload
+    late_count: int  # of submissions
 
 
 def _count_bundles(flow: Flow, plan_end: int, settings: Settings) -> int:
@@ -48,7 +54,7 @@ def _select_samples(flows: list[Flow], plan_end: int, settings: Settings) -> lis
 def _replay_flows(
     plan: Plan, settings: Settings, revisions: Sequence[PlanRevision], seed: int, end: int
 ) -> IntArray | None:
-    """Return the fields of the DELIVER records up to `end`, or None if that would take long."""
+    """Return the columns of the DELIVER records up to `end`, or None if that would take long."""
     if len(plan.nodes) > _MAX_NODE_COUNT or len(plan.contacts.start) > _MAX_CONTACT_COUNT:
         return None
     settings = structs.replace(settings, flows={})  # `plan` has their lifetimes already
@@ -59,23 +65,30 @@ def _replay_flows(
             return None
         simulation.run_until(end * step // _STEP_COUNT)
     columns = convert_rows(b"".join(simulation.close()))
-    return columns[FIRST_FIELD_COLUMN:, columns[KIND_COLUMN] == DELIVER]
+    return columns[:, columns[KIND_COLUMN] == DELIVER]
 
 
-def measure_delivered_size(
+def measure_delivery(
     plan: Plan, settings: Settings, revisions: Sequence[PlanRevision] = (), seed: int = 0
-) -> int | None:
-    """Return the payload bytes that a replay of all flows delivers; None if it would take long."""
+) -> Delivery | None:
+    """Return what a replay of all flows delivers; None if it would take long."""
     bundle_count = sum(_count_bundles(flow, plan.end, settings) for flow in plan.flows)
     if not bundle_count:
-        return 0
+        return Delivery(0, 0)
     if bundle_count > _MAX_BUNDLE_COUNT:
         return None
-    fields = _replay_flows(plan, settings, revisions, seed, plan.end)
-    if fields is None:
+    columns = _replay_flows(plan, settings, revisions, seed, plan.end)
+    if columns is None:
         return None
-    _, _, counts, sizes, missing_sizes, *_ = fields
-    return int(counts @ (sizes - missing_sizes))
+    streams, firsts, counts, sizes, missing_sizes, *_ = columns[FIRST_FIELD_COLUMN:]
+    late_count = 0
+    for time, stream, first, count in zip(
+        columns[TIME_COLUMN], streams, firsts, counts, strict=True
+    ):
+        flow, sequence_numbers = plan.flows[stream], np.arange(first, first + count)
+        latencies = time - flow.get_times(sequence_numbers)
+        late_count += int((latencies > flow.get_deadlines(sequence_numbers)).sum())
+    return Delivery(int(counts @ (sizes - missing_sizes)), late_count)
 
 
 def find_undelivered_flows(
@@ -86,7 +99,9 @@ def find_undelivered_flows(
     if not samples:
         return []
     end = min(plan.end, max(flow.start + flow.lifetime for flow in samples))
-    fields = _replay_flows(replace(plan, flows=samples), settings, revisions, seed, end)
-    if fields is None:
+    columns = _replay_flows(replace(plan, flows=samples), settings, revisions, seed, end)
+    if columns is None:
         return []
-    return [flow for stream, flow in enumerate(samples) if stream not in fields[0]]
+    return [
+        flow for stream, flow in enumerate(samples) if stream not in columns[FIRST_FIELD_COLUMN]
+    ]

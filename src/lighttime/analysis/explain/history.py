@@ -97,7 +97,8 @@ def _describe_copy_record(
         if peer and record["reason"] == schema.HELD_NEIGHBOR_FULL:
             return f"held: {peer} has no storage for it"
         text = _ROUTING_REASONS[record["reason"]] + (f" to {peer}" if peer else "")
-        if 0 < record["projected_arrival"] < NEVER:
+        # A bundle that is behind its planner's schedule has a projection in the past.
+        if record["time"] < record["projected_arrival"] < NEVER:
             text += f", projected delivery {run.format_time(record['projected_arrival'])}"
         return text
     if kind == schema.FORWARD:

@@ -13,7 +13,13 @@ from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.name_classes import group_names
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import split_assignment
-from lighttime.plan.units import describe_duration, describe_size, format_duration, format_size
+from lighttime.plan.units import (
+    describe_duration,
+    describe_size,
+    format_count,
+    format_duration,
+    format_size,
+)
 from lighttime.replay.outcome import Outcome, list_flow_classes
 from lighttime.scenario.changes import Change
 from lighttime.scenario.resolve import resolve_plan
@@ -98,6 +104,7 @@ class MeasuredLimits:
     ) -> None:
         self._plan = plan = resolve_plan(plan, settings)
         self._margin = margin
+        self._scope = f"in {format_count(len(outcomes), 'on-time sample')} of the search"
         self._gaps = forecast_traffic(plan, settings).contact_gap
         flow_classes = list_flow_classes(plan)
         columns = [*map(list(dict.fromkeys(flow_classes)).index, flow_classes)]
@@ -111,8 +118,9 @@ class MeasuredLimits:
             maxima, gap = self._latencies[:, indexes].max(axis=1), self._gaps[indexes].max()
             tail = estimate_tail(maxima)
             return tail and tail * (1 + self._margin) + gap, (
-                f"The worst latency was {describe_duration(maxima.max())}, and is estimated at "
-                f"{describe_duration(tail)} in 1,000 samples; plus {self._margin:.0%}, and "
+                f"The worst latency {self._scope} was {describe_duration(maxima.max())}, and is "
+                f"estimated at {describe_duration(tail)} in 1,000 samples; plus "
+                f"{self._margin:.0%}, and "
                 f"{describe_duration(gap)} for one more lost pass"
             )
 
@@ -126,8 +134,8 @@ class MeasuredLimits:
             if minimum > tail:
                 basis = f"a rerouted backlog or a few submissions take {describe_size(minimum)}"
             return max(tail, minimum) * (1 + self._margin) * factor, (
-                f"The peak was {describe_size(maxima.max())}, and {basis}; plus {self._margin:.0%}"
-                f", times {factor} for a lost pass and to avoid back-pressure"
+                f"The peak {self._scope} was {describe_size(maxima.max())}, and {basis}; plus "
+                f"{self._margin:.0%}, times {factor} for a lost pass and to avoid back-pressure"
             )
 
         return list(_limit_storage(self._plan, estimate_need))

@@ -82,6 +82,8 @@ def tabulate_options(summary: WhatIfSummary) -> TextTable:
         f"Products, of {summary.product_count:,} with {describe_size(summary.offered_bytes)}; "
         f"means over {format_count(sample_count, 'sample')}. At risk: missed in any sample."
     )
+    if summary.at_s:
+        caption += " The latency omits what was delivered before the options hold."
     if summary.is_random and sample_count > 1:
         caption += " In parentheses: 95% confidence for all pairs together, if the samples vary."
     rows = [*map(format_row, summary.options)]
