@@ -263,7 +263,7 @@ class LocalHost:
             self.state.supervisor_lock.signal_holder(signal_number)
 
     def _create_marker(self, path: Path) -> None:
-        retry_on_full_disk(self.state.directory, path.touch)
+        self.state.write_end_of_run(path.touch)
         sync_path(path.parent)
 
     def kill_nodes(self, epoch: int) -> None:
@@ -298,7 +298,12 @@ class LocalHost:
     def _activate_run(self) -> None:
         """The caller holds `lock` during the wait, so that a later `kill_nodes` takes effect."""
         state = self.state
-        retry_on_full_disk(state.directory, partial(write_record, state.active_path, True))
+        write_marker = partial(write_record, state.active_path, True)
+        if state.is_essential() or not state.stop_path.exists():
+            retry_on_full_disk(state.directory, write_marker)
+        else:
+            with contextlib.suppress(OSError):  # the nodes can close without this host
+                write_marker()
 
     def follow_stores(self, run_directory: Path) -> None:
         """Begin the work of `collect_results` while the nodes run."""
