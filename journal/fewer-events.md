@@ -45,7 +45,7 @@ The last row is within the noise. Its profiles had promised 2% to 3%, and 7% at 
   also visited every range; a storm of resent checkpoints then spent 14% of its uncompiled time there.
 - **Dispatch.** A flow is routed once per aggregation period, unless its route's flush deadline is nearer. With a backlog that fills the pass, that deadline
   has always passed, so a rover routed each 64 kB behind up to 200 MB: 14% of Halcyon's events. A periodic flow now also waits while half of
-  its queue cannot have left. This is the only change to a ledger. On four Halcyon weeks, mean latencies moved by at most 0.04%, airtime by 0.003%, and no median, p99 or maximum at all.
+  its queue cannot have left. This is the only change to a ledger. On four Halcyon weeks, mean latencies moved by at most 0.04%, airtime by 0.003%, and no median, p99 or maximum (from histograms with buckets of 1%).
   At three times the load, one week delivered 58 more submissions. Twelve runs of `crossing`, `mars-relay` and `solar-system`, at loads 1 and 3, kept their digests.
 - **Acknowledgements** no longer count as events, which are 15% to 20% fewer. That gains no CPU time, probably because their sessions have left the cache by then.
   A node that had already read one used to request a grant for it: grants fell by 4% on `multihomed`. On `campaign` they fell by 5%, with the deferred dispatch.
