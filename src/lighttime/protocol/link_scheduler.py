@@ -160,10 +160,12 @@ class LinkScheduler:
             if self._aggregator.get_queue_key(other_priority, self._transmitter) < sender.key:
                 return True
             other = queue.find_sender(other_priority, self._type_bit)
-            if other is not None and other.key < sender.key:
-                slack = (other.key + NEVER if other.key < 0 else other.key) - now
-                if slack // NEGLIGIBLE_WAIT_DIVISOR < transmitter.deadline - now:
-                    return True
+            if (
+                other is not None
+                and other.key < sender.key
+                and (other.key - now) // NEGLIGIBLE_WAIT_DIVISOR < transmitter.deadline - now
+            ):
+                return True
         for link in self._parallel:
             other = link.sender
             if other is not None and other.priority > priority and self.choice.can_take_over(link):

@@ -51,6 +51,7 @@ _MAX_MINOR_SHARE: Final = 0.02  # of the largest flow's bytes
 _MAX_VERTEX_COUNT: Final = 10_000
 _MAX_DEMAND_COUNT: Final = 200_000
 _MAX_GRID_COUNT: Final = 400
+_MAX_ARCS_PER_DEMAND: Final = 16  # a demand that fills more converges only in finer steps
 _MAX_ROW_COUNT: Final = 400_000_000  # about 5 s of CPU time; see journal/test-stability.md
 # Breaks ties between paths. A byte is still worth at least 1 on the longest path.
 _HOP_COST: Final = 1e-12
@@ -99,11 +100,9 @@ class PathProgram:
         self._graph, self._signal_times, self._solved_graph = graph, signal_times, solved_graph
         self._demands, self._sizes = demands, sizes
 
-    def _solve_flow(
-        self, load: float, max_row_count: int, arc_costs: FloatArray | float = 0
-    ) -> PathFlow:
+    def _create_solver(self, load: float, arc_costs: FloatArray | float = 0) -> PathFlowSolver:
         graph = self._solved_graph
-        solver = PathFlowSolver(
+        return PathFlowSolver(
             graph,
             self._signal_times,
             _HOP_COST * (graph.window != STORAGE_ARC) + arc_costs,
@@ -111,7 +110,6 @@ class PathProgram:
             load * self._sizes.astype(np.float64),
             np.full(len(self._sizes), 1 + _HOP_COST * len(graph.vertices.keys)),
         )
-        return solver.solve_flow(max_row_count)
 
     @property
     def graph(self) -> TimeExpandedGraph:
@@ -119,7 +117,7 @@ class PathProgram:
 
     def compute_arc_bytes(self, arc_costs: FloatArray, max_row_count: int) -> FloatArray:
         """Return each arc's bytes in the best flow at `arc_costs`. A delivered byte is worth 1."""
-        flow = self._solve_flow(1.0, max_row_count, arc_costs)
+        flow = self._create_solver(1.0, arc_costs).solve_flow(max_row_count)
         sizes = flow.sizes.repeat(np.diff(flow.offsets))
         return np.bincount(flow.arcs, sizes, len(arc_costs)).astype(np.float64)
 
@@ -141,7 +139,11 @@ class PathProgram:
         if (routable := self.route_greedily(1.0, deliverable - tolerance)) is not None:
             deliverable = min(deliverable, int(self._sizes[routable].sum()))
             return replace(bound, deliverable_bytes=deliverable)
-        flow = self._solve_flow(1.0, _MAX_ROW_COUNT)
+        solver = self._create_solver(1.0)
+        capacities = self._graph.capacity[self._graph.window != STORAGE_ARC]
+        if len(capacities) and self._sizes.max() > _MAX_ARCS_PER_DEMAND * capacities.mean():
+            solver.refine_steps(float(capacities.mean()))
+        flow = solver.solve_flow(_MAX_ROW_COUNT)
         deliverable = min(bound.deliverable_bytes, int(flow.upper_bound))
         previous = min(bound.deliverable_bytes, self._sizes[np.isfinite(flow.path_costs)].sum())
         if deliverable >= (1 - _MIN_REDUCTION) * previous:
@@ -159,7 +161,7 @@ class PathProgram:
                 if self.route_greedily(greedy_limit / LOAD_PRECISION) is not None:
                     break
             load = bound.max_load * (1 / LOAD_PRECISION if step else _FIRST_LOAD_FACTOR)
-            flow = self._solve_flow(load, _MAX_ROW_COUNT // _MAX_LOAD_STEP_COUNT)
+            flow = self._create_solver(load).solve_flow(_MAX_ROW_COUNT // _MAX_LOAD_STEP_COUNT)
             if load * flow.max_load < bound.max_load / LOAD_PRECISION:
                 bound = replace(bound, max_load=load * flow.max_load)
                 if not is_overloaded:

@@ -22,7 +22,6 @@ from lighttime.solvers.path_kernels import find_cheapest_paths, improve_path_siz
 _MAX_ROUND_COUNT: Final = 800
 # A round adds paths for one of this many groups of demands.
 _GROUP_COUNT: Final = 8
-_MIN_GROUPED_COUNT: Final = 64  # fewer demands each need a path per round to fill all their arcs
 _SWEEPS_PER_ROUND: Final = 2
 _ROUNDS_PER_CHECK: Final = 16
 # The price increase, in one round, of a row that is loaded to twice its capacity.
@@ -152,16 +151,22 @@ class PathFlowSolver:
         self._demands = np.array([demands.origin, first_sinks, demands.deadline, demand_rows])
 
         self._capacity = np.append(graph.capacity, demand_sizes).astype(np.float64)
-        # A large demand overloads each of its small arcs by about that arc's capacity.
-        arc_capacities = self._capacity[: self._arc_count][graph.window != STORAGE_ARC]
-        min_capacity = min(sizes.mean() for sizes in (demand_sizes, arc_capacities) if len(sizes))
-        self._penalties = 1 / self._capacity.clip(min=min_capacity)
+        self._penalties = 1 / self._capacity.clip(min=demand_sizes.sum() / len(demand_sizes))
+        self._group_count = _GROUP_COUNT
         self._prices = np.zeros_like(self._capacity)
         self._excess = -self._capacity
         self._new_rows = np.empty(_MAX_NEW_ROW_COUNT, dtype=np.int64)
         self._rows = np.empty(0, dtype=np.int64)
         self._offsets = np.zeros(1, dtype=np.int64)
         self._values = self._sizes = np.empty(0)
+
+    def refine_steps(self, arc_size: float) -> None:
+        """Add paths for all demands in each round, and price arcs of `arc_size` bytes in full steps.
+
+        A demand that is far larger than its arcs needs a path and a price for each of them.
+        """
+        self._group_count = 1
+        self._penalties = self._penalties.clip(min=1 / self._capacity.clip(min=arc_size))
 
     def may_deliver_all(self, round_count: int, max_gap: float) -> bool:
         """Return whether `round_count` rounds lower the upper bound by at most `max_gap` of it."""
@@ -202,9 +207,8 @@ class PathFlowSolver:
     def _run_rounds(self) -> int:
         """Run `_ROUNDS_PER_CHECK` rounds, and return the paths' rows, summed over them."""
         row_count = 0
-        group_count = _GROUP_COUNT if len(self._demand_values) >= _MIN_GROUPED_COUNT else 1
         for index in range(1, _ROUNDS_PER_CHECK + 1):
-            self._replace_unused_paths(slice(index % group_count, None, group_count))
+            self._replace_unused_paths(slice(index % self._group_count, None, self._group_count))
             paths = (self._offsets, self._rows, self._values, self._sizes)
             improve_path_sizes(
                 *paths, self._penalties, self._prices, self._excess, _SWEEPS_PER_ROUND

@@ -65,6 +65,8 @@ REPETITION_TIMEOUT: Final = 20 * MINUTE
 MAX_REPEATING_SESSIONS: Final = 128
 # After every other block, and before the key of an empty queue. Each repetition adds 1.
 REPETITION_KEY: Final = 4 * NEVER - 2 - MAX_REPETITIONS
+_REPAIR_ROUND_COUNT: Final = 3  # round trips that a repair leaves before the last timely pass ends
+_MAX_REPAIR_PASS_COUNT: Final = 4  # that are examined
 
 
 def choose_first_serial(session: int) -> int:
@@ -313,11 +315,11 @@ class ExportSession(DataSender):
         if (
             use in (USE_REPAIR, USE_CHECKPOINT_RESEND)
             and self._may_repeat()
+            and self.priority < EXPEDITED
             and not self._initial_count
             and 2 * transmission.size < self._red_length
         ):
-            # Behind a backlog, a few segments would wait for whole passes, and miss their rounds.
-            self.set_key(self.key % NEVER - NEVER)
+            self.set_key(min(self.key, self._find_repair_limit()))
         self.pending.append(transmission)
         if not self._is_scheduled:
             self._is_scheduled = True
@@ -455,6 +457,21 @@ class ExportSession(DataSender):
 
     def _may_repeat(self) -> bool:
         return self.has_long_delay and self.unit_size > 0
+
+    def _find_repair_limit(self) -> int:
+        """Return the last useful departure of a repair, or NEVER if many passes are timely.
+
+        The block's own key counts on other neighbors' passes, and leaves no time for more rounds.
+        """
+        outbound, time = self.hop.round_trip.outbound, self.hop.context.now
+        limit = NEVER
+        for _ in range(_MAX_REPAIR_PASS_COUNT + 1):
+            start, end = outbound.find_window(time)
+            latency = outbound.find_arrival(start) - start
+            if start >= NEVER or start + latency > self.expiry:
+                return limit
+            limit, time = max(1, min(end, self.expiry) - 2 * _REPAIR_ROUND_COUNT * latency), end
+        return NEVER
 
     def _repeat_last_repair(self, missing: vec[i64]) -> None:
         """Queue copies of the repair of `missing` if no other could follow it in time."""

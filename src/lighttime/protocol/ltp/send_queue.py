@@ -25,10 +25,7 @@ class ControlTransmission(Transmission):
 
 
 class DataSender(Timer):
-    """A session that has data segments to send. Within a priority, the least `key` is first.
-
-    The key of a repair that precedes all new blocks is that of its block less NEVER.
-    """
+    """A session that has data segments to send. Within a priority, the least `key` is first."""
 
     def __init__(self, priority: int, key: int, link_mask: int) -> None:
         super().__init__()
