@@ -35,7 +35,6 @@ from lighttime.solvers.expansion import (
 from lighttime.solvers.greedy_flow import route_greedily
 from lighttime.solvers.path_flow import (
     Demands,
-    PathFlow,
     PathFlowSolver,
     find_signal_times,
     split_traffic,
@@ -51,7 +50,9 @@ _MAX_MINOR_SHARE: Final = 0.02  # of the largest flow's bytes
 _MAX_VERTEX_COUNT: Final = 10_000
 _MAX_DEMAND_COUNT: Final = 200_000
 _MAX_GRID_COUNT: Final = 400
-_MAX_ARCS_PER_DEMAND: Final = 16  # a demand that fills more converges only in finer steps
+# A greater gap between the flow and its bound causes a second solve, in finer steps.
+_MAX_UNREFINED_GAP: Final = 0.01
+_MAX_REFINED_DEMAND_COUNT: Final = 1000
 _MAX_ROW_COUNT: Final = 400_000_000  # about 5 s of CPU time; see journal/test-stability.md
 # Breaks ties between paths. A byte is still worth at least 1 on the longest path.
 _HOP_COST: Final = 1e-12
@@ -140,10 +141,11 @@ class PathProgram:
             deliverable = min(deliverable, int(self._sizes[routable].sum()))
             return replace(bound, deliverable_bytes=deliverable)
         solver = self._create_solver(1.0)
-        capacities = self._graph.capacity[self._graph.window != STORAGE_ARC]
-        if len(capacities) and self._sizes.max() > _MAX_ARCS_PER_DEMAND * capacities.mean():
-            solver.refine_steps(float(capacities.mean()))
         flow = solver.solve_flow(_MAX_ROW_COUNT)
+        has_gap = flow.sizes.sum() < (1 - _MAX_UNREFINED_GAP) * flow.upper_bound
+        if has_gap and len(self._sizes) <= _MAX_REFINED_DEMAND_COUNT:
+            solver.refine_steps(self._graph.capacity[self._graph.window != STORAGE_ARC].mean())
+            flow = min(flow, solver.solve_flow(_MAX_ROW_COUNT), key=lambda item: item.upper_bound)
         deliverable = min(bound.deliverable_bytes, int(flow.upper_bound))
         previous = min(bound.deliverable_bytes, self._sizes[np.isfinite(flow.path_costs)].sum())
         if deliverable >= (1 - _MIN_REDUCTION) * previous:

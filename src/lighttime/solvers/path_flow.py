@@ -161,7 +161,7 @@ class PathFlowSolver:
         self._values = self._sizes = np.empty(0)
 
     def refine_steps(self, arc_size: float) -> None:
-        """Add paths for all demands in each round, and price arcs of `arc_size` bytes in full steps.
+        """Add paths for all demands in each round, and fit the price step to arcs of `arc_size`.
 
         A demand that is far larger than its arcs needs a path and a price for each of them.
         """

@@ -17,6 +17,7 @@ from lighttime.ledger.schema import (
 from lighttime.plan.constants import (
     BULK,
     CONTROL,
+    EXPEDITED,
     MAX_SHORT_DELAY,
     MILLISECOND,
     MINUTE,
