@@ -35,6 +35,7 @@ from lighttime.solvers.expansion import (
 from lighttime.solvers.greedy_flow import route_greedily
 from lighttime.solvers.path_flow import (
     Demands,
+    PathFlow,
     PathFlowSolver,
     find_signal_times,
     split_traffic,
@@ -50,8 +51,9 @@ _MAX_MINOR_SHARE: Final = 0.02  # of the largest flow's bytes
 _MAX_VERTEX_COUNT: Final = 10_000
 _MAX_DEMAND_COUNT: Final = 200_000
 _MAX_GRID_COUNT: Final = 400
-# A greater gap between the flow and its bound causes a second solve, in finer steps.
+# A greater gap between the flow and its bound causes further rounds, for all demands at once.
 _MAX_UNREFINED_GAP: Final = 0.01
+_MAX_REFINEMENT_COUNT: Final = 3
 _MAX_REFINED_DEMAND_COUNT: Final = 1000
 _MAX_ROW_COUNT: Final = 400_000_000  # about 5 s of CPU time; see journal/test-stability.md
 # Breaks ties between paths. A byte is still worth at least 1 on the longest path.
@@ -101,9 +103,11 @@ class PathProgram:
         self._graph, self._signal_times, self._solved_graph = graph, signal_times, solved_graph
         self._demands, self._sizes = demands, sizes
 
-    def _create_solver(self, load: float, arc_costs: FloatArray | float = 0) -> PathFlowSolver:
+    def _solve_flow(
+        self, load: float, max_row_count: int, arc_costs: FloatArray | float = 0
+    ) -> PathFlow:
         graph = self._solved_graph
-        return PathFlowSolver(
+        solver = PathFlowSolver(
             graph,
             self._signal_times,
             _HOP_COST * (graph.window != STORAGE_ARC) + arc_costs,
@@ -111,6 +115,15 @@ class PathProgram:
             load * self._sizes.astype(np.float64),
             np.full(len(self._sizes), 1 + _HOP_COST * len(graph.vertices.keys)),
         )
+        flow = solver.solve_flow(max_row_count)
+        may_refine = len(self._sizes) <= _MAX_REFINED_DEMAND_COUNT and not np.any(arc_costs)
+        for _ in range(_MAX_REFINEMENT_COUNT * may_refine):
+            is_close = flow.sizes.sum() >= (1 - _MAX_UNREFINED_GAP) * flow.upper_bound
+            if is_close or solver.row_count > max_row_count:
+                break
+            solver.group_count = 1  # a large demand needs a path for each of its small arcs
+            flow = min(flow, solver.solve_flow(max_row_count), key=lambda item: item.upper_bound)
+        return flow
 
     @property
     def graph(self) -> TimeExpandedGraph:
@@ -118,7 +131,7 @@ class PathProgram:
 
     def compute_arc_bytes(self, arc_costs: FloatArray, max_row_count: int) -> FloatArray:
         """Return each arc's bytes in the best flow at `arc_costs`. A delivered byte is worth 1."""
-        flow = self._create_solver(1.0, arc_costs).solve_flow(max_row_count)
+        flow = self._solve_flow(1.0, max_row_count, arc_costs)
         sizes = flow.sizes.repeat(np.diff(flow.offsets))
         return np.bincount(flow.arcs, sizes, len(arc_costs)).astype(np.float64)
 
@@ -140,12 +153,7 @@ class PathProgram:
         if (routable := self.route_greedily(1.0, deliverable - tolerance)) is not None:
             deliverable = min(deliverable, int(self._sizes[routable].sum()))
             return replace(bound, deliverable_bytes=deliverable)
-        solver = self._create_solver(1.0)
-        flow = solver.solve_flow(_MAX_ROW_COUNT)
-        has_gap = flow.sizes.sum() < (1 - _MAX_UNREFINED_GAP) * flow.upper_bound
-        if has_gap and len(self._sizes) <= _MAX_REFINED_DEMAND_COUNT:
-            solver.refine_steps(self._graph.capacity[self._graph.window != STORAGE_ARC].mean())
-            flow = min(flow, solver.solve_flow(_MAX_ROW_COUNT), key=lambda item: item.upper_bound)
+        flow = self._solve_flow(1.0, _MAX_ROW_COUNT)
         deliverable = min(bound.deliverable_bytes, int(flow.upper_bound))
         previous = min(bound.deliverable_bytes, self._sizes[np.isfinite(flow.path_costs)].sum())
         if deliverable >= (1 - _MIN_REDUCTION) * previous:
@@ -163,7 +171,7 @@ class PathProgram:
                 if self.route_greedily(greedy_limit / LOAD_PRECISION) is not None:
                     break
             load = bound.max_load * (1 / LOAD_PRECISION if step else _FIRST_LOAD_FACTOR)
-            flow = self._create_solver(load).solve_flow(_MAX_ROW_COUNT // _MAX_LOAD_STEP_COUNT)
+            flow = self._solve_flow(load, _MAX_ROW_COUNT // _MAX_LOAD_STEP_COUNT)
             if load * flow.max_load < bound.max_load / LOAD_PRECISION:
                 bound = replace(bound, max_load=load * flow.max_load)
                 if not is_overloaded:

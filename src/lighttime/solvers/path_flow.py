@@ -152,21 +152,14 @@ class PathFlowSolver:
 
         self._capacity = np.append(graph.capacity, demand_sizes).astype(np.float64)
         self._penalties = 1 / self._capacity.clip(min=demand_sizes.sum() / len(demand_sizes))
-        self._group_count = _GROUP_COUNT
+        self.group_count = _GROUP_COUNT
+        self.row_count = 0
         self._prices = np.zeros_like(self._capacity)
         self._excess = -self._capacity
         self._new_rows = np.empty(_MAX_NEW_ROW_COUNT, dtype=np.int64)
         self._rows = np.empty(0, dtype=np.int64)
         self._offsets = np.zeros(1, dtype=np.int64)
         self._values = self._sizes = np.empty(0)
-
-    def refine_steps(self, arc_size: float) -> None:
-        """Add paths for all demands in each round, and fit the price step to arcs of `arc_size`.
-
-        A demand that is far larger than its arcs needs a path and a price for each of them.
-        """
-        self._group_count = 1
-        self._penalties = self._penalties.clip(min=1 / self._capacity.clip(min=arc_size))
 
     def may_deliver_all(self, round_count: int, max_gap: float) -> bool:
         """Return whether `round_count` rounds lower the upper bound by at most `max_gap` of it."""
@@ -182,18 +175,17 @@ class PathFlowSolver:
     def solve_flow(self, max_row_count: float, max_gap: float = _MAX_RELATIVE_GAP) -> PathFlow:
         """Iterate until the value is within the fraction `max_gap` of the upper bound.
 
-        Stop early once the paths' rows, summed over the rounds, exceed `max_row_count`.
+        Stop early once the paths' rows, summed over the rounds of all calls, exceed `max_row_count`.
         """
-        row_count = 0
         dual = self._compute_dual()
         load_limit = self._compute_load_limit(*dual[1:])
         for _ in range(_MAX_ROUND_COUNT // _ROUNDS_PER_CHECK):
-            row_count += self._run_rounds()
+            self.row_count += self._run_rounds()
             new_dual = self._compute_dual()
             dual = min(dual, new_dual, key=itemgetter(0))
             load_limit = min(load_limit, self._compute_load_limit(*new_dual[1:]), key=itemgetter(0))
             is_optimal = self._compute_feasible_value() >= (1 - max_gap) * dual[0]
-            if is_optimal or row_count > max_row_count:
+            if is_optimal or self.row_count > max_row_count:
                 break
         return PathFlow(
             self._rows[self._offsets[:-1]] - self._arc_count,
@@ -208,7 +200,7 @@ class PathFlowSolver:
         """Run `_ROUNDS_PER_CHECK` rounds, and return the paths' rows, summed over them."""
         row_count = 0
         for index in range(1, _ROUNDS_PER_CHECK + 1):
-            self._replace_unused_paths(slice(index % self._group_count, None, self._group_count))
+            self._replace_unused_paths(slice(index % self.group_count, None, self.group_count))
             paths = (self._offsets, self._rows, self._values, self._sizes)
             improve_path_sizes(
                 *paths, self._penalties, self._prices, self._excess, _SWEEPS_PER_ROUND
