@@ -135,3 +135,16 @@ def test_large_flow_leaves_small_expedited_bundles_a_route_on_a_lossy_link(loss,
     ]
     run = replay_audited(contacts, flows, settings=["ltp.segment_size=65000"])
     assert run.sum_field(schema.DELIVER, stream=0) == 4
+
+
+def test_backlog_for_a_lossy_relay_counts_the_repairs_of_large_segments():
+    contacts = [
+        *both_ways("rover", "lossy", 0, 600, 2e6, 0.01),
+        *both_ways("rover", "clean", 0, 600, 2e6, 0.01),
+        *both_ways("lossy", "earth", 1000, 2000, 80_000, 1, 0.01),
+        *both_ways("clean", "earth", 5000, 6000, 80_000, 1),
+    ]
+    flow = make_flow("rover", "earth", count=130, size=100_000, interval=0.01)
+    settings = ["ltp.segment_size=50000", "routing.planner=none"]
+    run = replay_audited(contacts, [flow], settings=settings, non_transit=["rover"])
+    assert run.sum_field(schema.DELIVER) == 130

@@ -7,7 +7,7 @@ from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.resources import Margins, Resources, Submission
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 HOUR = 3600
 
@@ -116,3 +116,43 @@ def test_airtime_margin_yields_to_a_deadline():
     run_config = make_run_config(contacts, flows, payload_mode="virtual")
     assert "reservations" in run_config.routing_tables
     assert audit_ledgers(run_config, run_in_process(run_config)).is_on_time
+
+
+def test_rerouted_bundle_precedes_reserved_ones_that_are_due_later():
+    contacts = [
+        *both_ways("rover", "lost", 100, 700, 256_000, 0.01),
+        *both_ways("rover", "relay", 1000, 1600, 1e6, 0.01),
+        *both_ways("lost", "earth", 2000, 2600, 64_000, 10),
+        *both_ways("relay", "earth", 3000, 4000, 32_000, 10),
+        *both_ways("relay", "earth", 20_000, 21_000, 32_000, 10),
+        # The cheapest route of `large` cannot carry it, so the plan gets reservations.
+        *both_ways("probe", "earth", 100, 110, 32_000, 10),
+        *both_ways("probe", "far", 200, 800, 1e6, 0.01),
+        *both_ways("far", "earth", 1000, 1600, 1e6, 10),
+    ]
+    options = {"size": 500_000, "lifetime": 24 * HOUR}
+    flows = [
+        make_flow("rover", "earth", name="urgent", deadline=3400, **options),
+        make_flow("probe", "earth", name="large", **options),
+        make_flow("relay", "earth", name="routine", count=8, deadline=22_000, **options),
+    ]
+    faults = [make_fault("rover", "lost", 0, 800), make_fault("lost", "rover", 0, 800)]
+    run_config = make_run_config(contacts, flows, faults=faults, payload_mode="virtual")
+    assert "reservations" in run_config.routing_tables
+    summary = audit_ledgers(run_config, run_in_process(run_config))
+    assert summary.has_passed
+    assert summary.is_on_time
+
+
+def test_products_that_each_need_several_passes_are_reserved():
+    contacts = []
+    for start in range(0, 16 * HOUR, HOUR):
+        contacts += both_ways("rover", "slow", start, start + 600, 2e6, 0.01)
+        contacts += both_ways("rover", "fast", start + 1200, start + 1800, 40_000, 0.01)
+        contacts += both_ways("slow", "earth", start + 600, start + 1200, 20_000, 60)
+        contacts += both_ways("fast", "earth", start + 1800, start + 3000, 1e6, 60)
+    flows = [make_flow("rover", "earth", count=6, size=5_000_000, interval=600)]
+    run_config = make_run_config(contacts, flows, payload_mode="virtual", non_transit=["rover"])
+    node, _, sequence, *_ = run_config.routing_tables["reservations"]
+    assert sorted(sequence[node == 0]) == list(range(6))
+    assert audit_ledgers(run_config, run_in_process(run_config)).is_fully_delivered
