@@ -22,3 +22,5 @@
 - **Later comparison,** by an independent tester of e1a436a (`links16-late-link-key-lowers-delivery`): against 79e59a3, this fix delivers fewer bytes in 63 and more
   in 20 of 907 plans with a late link, and fewer in 53 and more in 91 of 1,074 others. On balance it is no worse than a35685f.
 - **Test:** `test_link_without_timely_bundles_does_not_prefer_suspended_blocks` in `tests/protocol/test_saturated_links.py`.
+- **Third fix,** for the open case: the test of the delay applies to each class and open session. Other classes pass one whose next bundle expires within the link's delay.
+  With a third, long-lived flow, all 913 bundles arrive instead of 432. The random plans were not replayed.

@@ -19,8 +19,9 @@
   That made 15 of 370 plans with large segments better, and 6 worse (at worst 14 bundles against 62), which were not traced.
 - **Reservations** of `balanced` scale the loss to the segments of their submission. Some submissions then no longer fit with the usual margins.
   A last fallback with a smaller margin, or with the unscaled loss, only made other plans worse.
-- **Still open:** The rates of `balanced` (an expected failure). Scaling them was undone; see
-  [scaled-rates-strand-small-bundles.md](scaled-rates-strand-small-bundles.md).
+- **Routes** of `balanced` scale the loss by the class's bundle size, for bookings and capacities only. Scaling the windows' rates [stranded small bundles](scaled-rates-strand-small-bundles.md).
+  Of 400 plans with large segments, 267 deliver every byte instead of 262, together with [concurrent changes](../repair-order.md).
+- **Still open:** The capacities of the quotas.
 - **Cost:** More repetitions, and smaller unrepairable blocks, with large segments. Digests of lossy one-way runs change.
 - **Test:** `tests/protocol/test_large_segment_loss.py`, and `test_repetitions_cover_the_higher_loss_of_large_segments` in
   `tests/protocol/test_one_way_links.py`.

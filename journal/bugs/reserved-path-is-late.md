@@ -20,5 +20,6 @@
   Further rounds in which late submissions go first gained no plan. No reservations at all if one path is late delivered every byte of fewer plans than 0.4.0.
 - **Third fix:** If a path is late, one more round lets a hop take several windows for a deadline. It is kept only if it reserves the same submissions and fewer are late.
   The two sets were not replayed; the row "A path may span passes" suggests that it removes few of the late submissions.
+- **Later:** The exception for cheapest routes that fit with several windows is deleted. Of 1,000 product plans it cost one a product, and saved 3 of 661 late submissions.
 - **Open:** Reservations still cost deadlines. The options that avoid most of that lose data in other plans, and delivery takes precedence.
 - **Test:** `tests/solvers/test_reserved_deadlines.py`.
