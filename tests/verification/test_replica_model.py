@@ -1,3 +1,4 @@
+import re
 from collections import Counter
 from random import Random
 
@@ -7,6 +8,7 @@ from verification.replica_model.cluster import Configuration
 from verification.replica_model.defects import DEFECTS
 from verification.replica_model.schedules import Action, Schedule, draw_schedule
 from verification.replica_model.search import check_schedule, shrink_schedule
+from verification.replica_model.simulation import Simulation
 
 ORDER_COUNT = 20
 ONE_HOST = Configuration(1, (0,), is_mirrored=False)
@@ -16,19 +18,28 @@ UNMIRRORED = Configuration(2, (0, 1), is_mirrored=False)
 WITH_VOTER = THREE_HOSTS._replace(voter_only_names="c")
 TWO_DETACHED = TWO_HOSTS._replace(is_detached=True)
 THREE_DETACHED = THREE_HOSTS._replace(is_detached=True)
+VOTER_DETACHED = WITH_VOTER._replace(is_detached=True)
 SPREAD_MIRRORS = Configuration(4, (0, 0), is_mirrored=True, is_directory_local=True)
+WITH_SPARE = SPREAD_MIRRORS._replace(node_hosts=(0,))
+TWO_NODES = TWO_HOSTS._replace(node_hosts=(0, 0))
 
 SPLIT_RUN = "run; partition b second; resume second b; resume run a"
 OLD_VOTER = "run; back_up a; partition b; resume run ac; crash c; restore a; heal"
 OLD_EPOCH = "run; back_up a; resume run a; restore a"
 SECOND_EPOCH = "partition c; resume run ab; restore a +0; partition b run; unpause second"
 LOST_VOTE = "partition b; pause second Read a; heal"  # the request to b has been waiting
+RESTART_WITHOUT_MIRROR = "run; back_up a; crash a +0; erase_mirrors b x +0; restore a"
+RESTORE_WITHOUT_MIRROR = "run; back_up a; restore_replicas a +0; erase_mirrors b"
+SECOND_RESTORE = (
+    "run; back_up a; restore_replicas a +12; back_up a; restore_replicas a +0; crash b; "
+    "resume run a"
+)
 # For each key of `DEFECTS`, a schedule that is safe only because of that rule.
 SCHEDULES = {
     "majority": (TWO_HOSTS, SPLIT_RUN),
     "directory identity": (TWO_HOSTS, SPLIT_RUN),
-    "restarted voter, daemon": (THREE_DETACHED, OLD_VOTER),
-    "restarted voter, launcher": (THREE_DETACHED, f"{OLD_VOTER}; resume second ab"),
+    "restarted voter, daemon": (VOTER_DETACHED, OLD_VOTER),
+    "restarted voter, launcher": (VOTER_DETACHED, f"{OLD_VOTER}; resume second ab"),
     "sole voter": (TWO_DETACHED, "run; resume run a; back_up a; resume run ac; restore a"),
     "added voters": (
         THREE_HOSTS,
@@ -36,7 +47,7 @@ SCHEDULES = {
         "resume run ab",
     ),
     "second read": (
-        THREE_DETACHED,
+        VOTER_DETACHED,
         "run; lose_directory run; back_up a; pause second Read a; resume second ac; "
         f"{SECOND_EPOCH}",
     ),
@@ -57,7 +68,7 @@ SCHEDULES = {
         "run; back_up a; pause run Learn; resume run ad; partition b c; unpause; restore a +0; "
         "heal",
     ),
-    "confirmation": (THREE_DETACHED, OLD_VOTER),
+    "confirmation": (VOTER_DETACHED, OLD_VOTER),
     "agreed start": (THREE_HOSTS, "run"),
     "required epoch": (TWO_HOSTS, f"{OLD_EPOCH}; resume run ab"),
     "deployed epoch": (TWO_DETACHED, f"{OLD_EPOCH}; resume run b"),
@@ -68,15 +79,24 @@ SCHEDULES = {
         f"pause second Read b; {LOST_VOTE}; unpause",
     ),
     "omitted commits": (TWO_DETACHED, "run; back_up a; restore a; resume run a"),
-    "old disk": (SPREAD_MIRRORS, "run; back_up a; crash b +0; restore a +0; resume run acd"),
-    "disk check": (SPREAD_MIRRORS, "run; back_up a; crash b +0; restore a; resume run acd"),
-    "catch-up targets": (
-        SPREAD_MIRRORS,
-        "run; back_up a; restore a +60; kill_nodes a +50; crash b; resume run acd",
+    "continuous voters": (
+        Configuration(3, (0,), is_mirrored=False, is_detached=True),
+        "run; back_up a; pause a Prepare; resume run ab; back_up b; unpause; restore a +0; "
+        "restore b +0; resume run ab",
     ),
-    "old-disk marker": (
-        SPREAD_MIRRORS,
-        "run; back_up a; crash b +0; restore_replicas a; resume run acd",
+    "disk check": (TWO_NODES, RESTART_WITHOUT_MIRROR),
+    "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
+    "synced version": (TWO_HOSTS, RESTORE_WITHOUT_MIRROR),
+    "read quorum of an epoch": (TWO_NODES, SECOND_RESTORE),
+    "read quorum of a node": (
+        THREE_HOSTS,
+        "run; partition b; back_up a; restore_stores a +0; erase_mirrors c +0; heal",
+    ),
+    "verified store": (WITH_SPARE, "run; partition c; back_up a; partition b +0; restore a"),
+    "mirrored commit": (THREE_HOSTS, "run"),
+    "retained mirror": (
+        WITH_SPARE._replace(is_detached=True),
+        "run; partition d; stall_mirror b; heal +40; partition c; partition a d +0; resume run bc",
     ),
     "current replica": (TWO_HOSTS, f"{OLD_EPOCH}; resume run a"),
     "newest replica": (TWO_HOSTS, "run; back_up a; restore a"),
@@ -84,8 +104,11 @@ SCHEDULES = {
         TWO_DETACHED,
         "run; back_up a; partition b; restore a; pause a Accept; resume run a; heal; resume run ab",
     ),
-    "mirror's owner": (THREE_DETACHED, "run; partition a; resume run bc; heal"),
-    "fencing": (THREE_DETACHED, "run; partition a; resume run bc; kill_nodes a; heal"),
+    "mirror's owner": (THREE_DETACHED, "run; partition a; resume run bc; heal +0; cut_link a c"),
+    "fencing": (
+        THREE_DETACHED,
+        "run; partition a; resume run bc; kill_nodes a; kill_nodes a; heal +0; cut_link a c",
+    ),
     "witness hosts": (UNMIRRORED, "run"),
     "former witnesses": (WITH_VOTER, "run; resume run bc; back_up b; restore b +0; resume run abc"),
     "detected rollback": (
@@ -119,6 +142,36 @@ def test_no_drawn_schedule_loses_or_repeats_a_bundle():
     assert all(outcomes[key] for key in ("no majority", "insufficient disks", "limit")), outcomes
 
 
+def test_no_drawn_failover_loses_or_repeats_a_bundle():
+    outcomes = count_outcomes(draw_schedule(seed, has_failovers=True) for seed in range(200))
+    assert outcomes["recovered"] > 100, outcomes
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_server"),
+    [
+        (
+            "run; partition a; fail_over b bc +0; fail_over c bc; fail_over b bc +2000",
+            "x on [bc] in epoch [12]",
+        ),
+        ("run; partition a; fail_over a a; heal", "x on a in epoch 0"),
+        ("run; crash a; fail_over b bc; erase a; fail_over c abc +2000; heal", "x on a in epoch 2"),
+        (
+            "run; crash a; pause b Learn; fail_over b bc; unpause; fail_over c bc +2000",
+            "x on [bc] in epoch [12]",
+        ),
+    ],
+)
+def test_failovers_converge_on_a_serving_epoch(text, expected_server):
+    configuration = THREE_DETACHED._replace(node_hosts=(0, 1))
+    for schedule in list_schedules(configuration, text):
+        simulation = Simulation(configuration)
+        for action in schedule.actions:
+            simulation.apply_action(action)
+        servers = re.findall(r"node (x .*) \(#\d+\) serves", "\n".join(simulation.cluster.trace))
+        assert re.fullmatch(expected_server, servers[-1]), simulation.cluster.trace
+
+
 @pytest.mark.parametrize("rule", DEFECTS)
 def test_disabled_rule_causes_a_violation(monkeypatch, rule):
     schedules = list_schedules(*SCHEDULES[rule])
@@ -143,6 +196,11 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         (TWO_DETACHED, f"{OLD_EPOCH}; resume run a"),
         SCHEDULES["former witnesses"],
         SCHEDULES["detected rollback"],
+        SCHEDULES["continuous voters"],
+        (TWO_NODES, RESTART_WITHOUT_MIRROR),
+        (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
+        (TWO_NODES, SECOND_RESTORE),
+        (SPREAD_MIRRORS, "run; back_up a; restore a +60; crash b; resume run acd"),
     ],
 )
 def test_witnessed_rollback_is_not_excused(configuration, text):
@@ -152,14 +210,30 @@ def test_witnessed_rollback_is_not_excused(configuration, text):
 @pytest.mark.parametrize(
     ("configuration", "text"),
     [
-        (TWO_HOSTS, "run; back_up a; restore_stores a +0; erase b +0; resume run ab"),
+        (TWO_HOSTS, "run; back_up a; restore a +0; erase b +0; resume run ab"),
         (TWO_HOSTS, "run; back_up a; back_up b; restore a +0; restore b"),
         (ONE_HOST, "run; back_up a; restore a; resume run a"),
-        (SPREAD_MIRRORS, "run; back_up a; restore a +60; crash b; resume run acd"),
+        (THREE_HOSTS, "run; partition c; back_up a; crash b +0; heal +0; restore a; resume run ac"),
     ],
 )
 def test_rollback_without_a_surviving_witness_is_the_limit(configuration, text):
     assert count_outcomes(list_schedules(configuration, text))["limit"]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "run; crash b",
+        "run; partition c; kill_nodes a",
+        "run; crash b; stall_mirror b; crash c",
+    ],
+)
+def test_node_serves_without_one_of_its_mirrors(text):
+    for schedule in list_schedules(WITH_SPARE, text):
+        simulation = Simulation(WITH_SPARE)
+        for action in schedule.actions:
+            simulation.apply_action(action)
+        assert simulation.clients.request_counts == {0: 0}, simulation.cluster.trace
 
 
 def test_shrinking_removes_the_actions_that_do_not_matter(monkeypatch):

@@ -14,7 +14,9 @@ from typing import TextIO
 
 from lighttime.emulator.context import PHASE_RUNNING
 from verification.history_check.disks import fill_disk, remove_filler
+from verification.history_check.failover_faults import FailoverFaults
 from verification.history_check.host_faults import HostFaults
+from verification.history_check.mirror_faults import MirrorFaults
 from verification.history_check.service import Service
 from verification.history_check.system import System
 
@@ -23,6 +25,8 @@ MAX_DOWNTIME_S = 1.0
 RESTART_TIMEOUT_S = 2.0
 # A restart loses segments, and a later bundle may arrive before their retransmission.
 NODE_RESTART_FAULTS = ("kill node", "kill recovering node", "kill host")
+# With --failover, `resume` would act as an operator after these, or they could remove a host.
+OPERATOR_FAULTS = ("kill launcher", "kill daemon", "pause daemon", "kill host", "full disk")
 
 
 def _send_signal(pid: int | None, signal_number: int) -> bool:
@@ -48,6 +52,9 @@ class FaultInjector:
         self._target = ""  # of the current fault, for `log`
         self.counts: Counter[str] = Counter()
         self.host_faults = HostFaults(system, self._random)
+        self.mirror_faults = MirrorFaults(system)
+        if options.failover:
+            self.host_faults = FailoverFaults(system, self._random, options.failover)
 
     def inject_faults(self, signal_count: int) -> None:
         """Inject shuffled rounds of faults until `signal_count` kills and pauses."""
@@ -82,7 +89,10 @@ class FaultInjector:
         if self._options.damage:
             faults += [("damaged payload", self._damage_payloads)] * 4
         elif not self._options.full_relay:
-            for name, indexes, inject_fault in self.host_faults.list_faults():
+            for name, indexes, inject_fault in [
+                *self.host_faults.list_faults(),
+                *self.mirror_faults.list_faults(),
+            ]:
                 faults.append((name, partial(self._inject_host_fault, indexes, inject_fault)))
         if system.disks:
             faults.append(("full disk", self._fill_disk))
@@ -92,6 +102,8 @@ class FaultInjector:
         for name, group in services:
             faults.append((f"kill {name}", partial(self._kill_service, group)))
             faults.append((f"pause {name}", partial(self._pause_service, group)))
+        if self._options.failover:
+            return [fault for fault in faults if fault[0] not in OPERATOR_FAULTS]
         if self._options.full_relay:
             return [fault for fault in faults if fault[0] not in NODE_RESTART_FAULTS]
         return faults
@@ -186,7 +198,7 @@ class FaultInjector:
         return True
 
     def _inject_host_fault(self, indexes: list[int], inject_fault: Callable[[int], bool]) -> bool:
-        """A store has one mirror, so all nodes must be running before and after."""
+        """A store survives one lost replica, so all nodes must be running before and after."""
         self._repairs.run()
         self._system.wait_until_running()
         index = self._random.choice(indexes)

@@ -1,22 +1,27 @@
 """The model's machines, disks, run directories and network."""
 
 import itertools
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from random import Random
 from typing import NamedTuple, Self
 
+from msgspec import structs
+
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Vote, VoterState, merge_states
 from lighttime.cluster.host import HostStatus
-from lighttime.cluster.placement import commit_extents
+from lighttime.cluster.placement import shares
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import DirectoryIdentity, HostEntry, Layout
 from lighttime.emulator.mirror.ownership import Owner
+from lighttime.plan.errors import InputError
+from lighttime.store import restore_guard
 from lighttime.store.history import History
 from lighttime.store.identity import NO_EPOCH
 from lighttime.store.interface import NO_FRAME, FrameId
+from lighttime.store.quorum import ReplicaState
 
 HOST_NAMES = "abcd"
 NODE_NAMES = ["x", "y"]
@@ -41,6 +46,10 @@ class Replica:
     history: History = field(default_factory=History)
     operations: frozenset[Operation] = frozenset()
     identity_epoch: int = NO_EPOCH
+    identity_host: str = ""
+
+    def is_sole_mirror(self) -> bool:
+        return [mirror.host for mirror in self.history.get_mirrors()] == [self.identity_host]
 
 
 @dataclass(frozen=True)
@@ -56,6 +65,7 @@ class Disk:
     layout: Layout | None = None
     host: int = 0
     is_active: bool = False
+    is_standby: bool = False
     failure: str = ""
     served_epoch: int = NO_EPOCH
     voter: VoterState | None = None
@@ -64,7 +74,6 @@ class Disk:
     mirrors: dict[int, Replica] = field(default_factory=dict)
     owners: dict[int, Owner] = field(default_factory=dict)
     witnesses: dict[tuple[int, int], WitnessedFrame] = field(default_factory=dict)
-    catch_up_targets: dict[int, int] = field(default_factory=dict)
     has_old_disk_marker: bool = False
 
     def copy_files(self) -> Self:
@@ -87,31 +96,24 @@ class Disk:
             *(stores, mirrors, max(epochs, default=NO_EPOCH)),
         )
 
-    def get_commit_extents(self, min_epoch: int, nodes: Collection[int] = ()) -> CommitExtents:
-        """The steps of `inventory.read_commit_extents`."""
-        stored, acknowledged, confirmed = {}, {}, {}
-        for node in nodes or range(len(self.layout.node_names) if self.layout else 0):
-            witnessed = self.witnesses.get((node, 0), WitnessedFrame())
-            sequences = [self.watermarks.get(node, NO_FRAME).sequence, witnessed.frame.sequence]
-            for replicas in (self.stores, self.mirrors):
-                replica = replicas.get(node, Replica())
-                if replica.identity_epoch >= max(0, min_epoch):
-                    history = replica.history
-                    stored[node] = max(history.sequence, stored.get(node, 0))
-                    confirmed[node] = max(history.confirmed_sequence, confirmed.get(node, 0))
-                    sequences.append(history.confirmed_sequence)
-                    if replicas is self.mirrors and history.confirmed_sequence:
-                        sequences.append(history.sequence)
-            acknowledged[node] = max(sequences)
-        targets = dict(self.catch_up_targets)
-        return CommitExtents(stored, acknowledged, confirmed, targets, self.has_old_disk_marker)
+    def get_replicas(self, is_mirror: bool) -> dict[int, Replica]:
+        return self.mirrors if is_mirror else self.stores
 
-    def mark_if_old(self, node: int, own: History, other: History) -> None:
-        """The steps of `HostServices._mark_disk_if_old`."""
-        layout, target = self.layout, self.catch_up_targets.get(node, 0)
-        min_epoch = layout.epoch if self.served_epoch == layout.epoch else layout.required_epoch
-        if commit_extents.needs_old_disk_marker(own, other.confirmed_sequence, min_epoch, target):
-            self.has_old_disk_marker = True
+    def demote_stores(self) -> None:
+        """The steps of `store_moves.demote_stores`."""
+
+        def get_version(replica: Replica) -> tuple[int, int, int]:
+            history = replica.history
+            return max(replica.identity_epoch, history.get_epoch()), history.term, history.sequence
+
+        for node in shares.list_demoted_nodes(self.layout, self.host):
+            store, mirror = self.stores.get(node, Replica()), self.mirrors.get(node, Replica())
+            is_newer = mirror.identity_epoch == NO_EPOCH or get_version(store) >= get_version(
+                mirror
+            )
+            if store.identity_epoch >= self.layout.required_epoch and is_newer:
+                self.mirrors[node] = self.stores.pop(node)
+                self.owners.pop(node, None)
 
     def list_replicas(self, min_epoch: int) -> list[tuple[int, Replica]]:
         items = (*self.stores.items(), *self.mirrors.items())
@@ -154,25 +156,91 @@ class Machine(Voter):
     has_supervisor: bool = False
     has_clock: bool = False
     running_nodes: set[int] = field(default_factory=set)
+    # Of each `RestoreGuard`, by node and whether the replica is a mirror.
+    versions: dict[tuple[int, bool], tuple[int, int]] = field(default_factory=dict)
+    installed_epoch: int | None = None  # since the daemon started
+
+    def get_inventory(self) -> HostInventory:
+        inventory = self.disk.get_inventory()
+        return structs.replace(inventory, is_continuous=inventory.epoch == self.installed_epoch)
+
+    def get_replica_state(self, node: int, is_mirror: bool) -> ReplicaState:
+        disk = self.disk
+        replica = disk.get_replicas(is_mirror).get(node, Replica())
+        version = self.versions.get((node, is_mirror))
+        is_suspect = restore_guard.is_suspect(replica.history, version, disk.has_old_disk_marker)
+        host = replica.identity_host or self.get_name()
+        return ReplicaState(
+            replica.history, replica.identity_epoch, host, not is_mirror, is_suspect
+        )
+
+    def inspect_replica(self, node: int, is_mirror: bool) -> ReplicaState:
+        """The steps of `RestoreGuard.inspect_history`."""
+        state = self.get_replica_state(node, is_mirror)
+        if state.is_suspect and state.history.sequence:
+            self.mark_disk()
+        return state
+
+    def mark_disk(self) -> None:
+        self.disk.has_old_disk_marker = True
+
+    def get_commit_extents(self, min_epoch: int) -> CommitExtents:
+        """The steps of `inventory.read_commit_extents`."""
+        disk, extents = self.disk, CommitExtents(min_epoch, {}, {}, set())
+        for node in range(len(disk.layout.node_names) if disk.layout else 0):
+            witnessed = disk.witnesses.get((node, 0), WitnessedFrame())
+            sequences = [disk.watermarks.get(node, NO_FRAME).sequence, witnessed.frame.sequence]
+            for is_mirror in (False, True):
+                state = self.get_replica_state(node, is_mirror)
+                if state.identity_epoch >= max(0, min_epoch):
+                    extents.replicas.setdefault(node, []).append(state)
+                    if (node, is_mirror) not in self.versions:
+                        extents.unverified_nodes.add(node)
+                    sequences.append(state.history.confirmed_sequence)
+                    if is_mirror and state.history.confirmed_sequence:
+                        sequences.append(state.history.sequence)
+            extents.acknowledged[node] = max(sequences)
+        return extents
 
     def kill_processes(self) -> None:
-        self.processes, self.running_nodes = {}, set()
+        self.processes, self.running_nodes, self.versions = {}, set(), {}
         self.has_supervisor = self.has_clock = False
 
     def kill_nodes(self, epoch: int) -> None:
         """Deactivate the run, unless the assignment is later than `epoch`."""
         if self.disk.layout and self.disk.layout.epoch <= epoch:
-            self.disk.is_active = False
+            self.disk.is_active = self.disk.is_standby = False
             self.kill_processes()
+
+    def suspend_nodes(self, epoch: int) -> None:
+        is_watched = self.disk.is_active or self.disk.is_standby
+        self.kill_nodes(epoch)
+        self.disk.is_standby = is_watched and not self.disk.is_active
+
+    def start_nodes(self) -> None:
+        self.disk.is_active, self.disk.is_standby = self.disk.layout is not None, False
+
+    def install_assignment(self, layout: Layout, host: int) -> None:
+        disk = self.disk
+        if disk.layout and disk.layout.epoch >= layout.epoch:
+            raise InputError(f"{self.label} belongs to epoch {disk.layout.epoch} already")
+        self.kill_nodes(layout.epoch)
+        disk.layout, disk.host, disk.failure = layout, host, ""
+        self.installed_epoch = layout.epoch
+        disk.is_standby = bool(layout.base_epoch_id)
+        disk.demote_stores()
 
     def get_status(self) -> HostStatus:
         disk = self.disk
         if disk.layout is None:
             return HostStatus()
+        known = self.get_vote().state.record.layout
         return HostStatus(
             epoch=disk.layout.epoch,
             epoch_id=disk.layout.epoch_id,
-            known_epoch=disk.voter.record.layout.epoch if disk.voter else disk.layout.epoch,
+            known_epoch=known.epoch,
+            base_epoch_id=known.base_epoch_id,
+            is_standby=disk.is_standby,
             host_name=self.get_name(),
             is_active=disk.is_active,
             has_served=disk.served_epoch == disk.layout.epoch,
@@ -225,8 +293,10 @@ class Cluster:
         self.ports = {name: port for port, name in enumerate(HOST_NAMES)}  # in the operator's file
         self.directories: dict[str, RunDirectory] = {}
         self.isolated_labels: set[str] = set()
+        self.cut_links: set[tuple[str, str]] = set()  # the first cannot connect to the second
         # By label: the type of the request, and perhaps its target, before which a proposer waits.
         self.breakpoints: dict[str, tuple[str, ...]] = {}
+        self.stalled_names: set[str] = set()  # a node will give up its mirror on each
         self.network = Voter("network")  # its processes are delayed messages
         self.numbers = itertools.count(1)
         self.random = Random()
@@ -256,11 +326,18 @@ class Cluster:
 
     def can_reach(self, source: Voter, target: Voter) -> bool:
         labels = self.isolated_labels
-        return target.is_up and (source.label in labels) == (target.label in labels)
+        is_connected = (source.label in labels) == (target.label in labels)
+        return target.is_up and is_connected and (source.label, target.label) not in self.cut_links
 
     def find_machine(self, source: Voter, host: HostEntry) -> Machine | None:
         machine = self.machines[host.port]
         return machine if self.can_reach(source, machine) else None
+
+    def reach_machines(self, source: Voter, hosts: list[HostEntry]) -> list[Machine]:
+        machines = [self.find_machine(source, host) for host in hosts]
+        if not all(machines):
+            raise InputError("a listed host does not answer")
+        return machines
 
     def poll_hosts(self, source: Voter, layout: Layout) -> list[Machine]:
         """Return the machines that answer at the addresses of `layout`."""
@@ -276,4 +353,5 @@ class Cluster:
 
     def restart_daemon(self, machine: Machine) -> None:
         machine.kill_processes()
+        machine.installed_epoch = None
         machine.is_trusted, machine.incarnation = False, str(next(self.numbers))

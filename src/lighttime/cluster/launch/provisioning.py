@@ -3,6 +3,7 @@
 import contextlib
 import os
 import secrets
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from lighttime.cluster.manifest import (
     update_manifest,
     write_manifest,
 )
+from lighttime.cluster.placement.failover import can_attach_launcher
 from lighttime.cluster.placement.groups import choose_groups
 from lighttime.cluster.placement.layout import (
     Assignment,
@@ -34,19 +36,25 @@ from lighttime.cluster.placement.layout import (
     choose_mirror_host,
     strip_launcher_keys,
 )
-from lighttime.cluster.placement.mirrors import place_mirrored_nodes
+from lighttime.cluster.placement.mirrors import place_mirrored_nodes, place_second_mirrors
 from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
-from lighttime.cluster.remote.bootstrap import reach_daemons
+from lighttime.cluster.remote.bootstrap import DaemonProblem, connect_daemons, reach_daemons
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
 from lighttime.emulator.load_forecast import LoadForecast
 from lighttime.plan.directory_pin import pin_directory
+from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config import RunConfig
-from lighttime.scenario.run_config_files import save_run_config
+from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.store.file_io import create_directory
+from lighttime.transport.cluster_key import read_key
+
+
+class SilentHostsError(InputError):
+    """Some daemons do not answer, but the run continues, so a launcher can still attach."""
 
 
 def hold_daemons(
@@ -57,6 +65,46 @@ def hold_daemons(
     return reach_daemons(clients, key)
 
 
+def _can_attach_launcher(directory: Path, manifest: Manifest, key: bytes) -> bool:
+    """An attached launcher vouches for no restarted voter, so the others must be a majority."""
+    layout = manifest.layout
+    if manifest.failure or not (manifest.is_deployed or layout.base_epoch_id):
+        return False
+    with (
+        contextlib.closing(Deployment.connect(layout, key)) as deployment,
+        contextlib.closing(Voters.open_for_launcher(directory, manifest)) as voters,
+    ):
+        is_live = can_attach_launcher(layout, deployment.poll_hosts())
+        return is_live and voters.survey_voters().has_majority()
+
+
+def hold_recorded_daemons(
+    resources: contextlib.ExitStack, directory: Path, manifest: Manifest
+) -> HostsFile | None:
+    """Hold the daemons of the manifest's epoch, and return None if the epoch can keep them.
+
+    An unpaced run that was not stopped omits those without nodes that do not answer.
+    """
+    layout, key = manifest.layout, read_key(Path(manifest.key_file))
+    clients = [
+        resources.enter_context(contextlib.closing(DaemonClient(h, key))) for h in layout.hosts
+    ]
+    results = enumerate(connect_daemons(clients, key))
+    problems = {index: item.message for index, item in results if isinstance(item, DaemonProblem)}
+    if problems and _can_attach_launcher(directory, manifest, key):
+        names = ", ".join(map(layout.get_host_name, problems))
+        raise SilentHostsError(f"no daemon answers on {names}; the others continue the run")
+    is_stopped = manifest.is_stopping and not manifest.has_finished
+    if layout.speed is not None or is_stopped or problems.keys() & layout.node_hosts:
+        raise_problems(list(problems.values()))
+    hosts = [host for index, host in enumerate(layout.hosts) if index not in problems]
+    return (
+        HostsFile(hosts, Path(manifest.key_file), True, layout.failover_timeout)
+        if problems
+        else None
+    )
+
+
 def create_layout(
     run_config: RunConfig,
     model: ResourceModel,
@@ -65,7 +113,7 @@ def create_layout(
 ) -> Layout:
     """Use the first host that the run fits or, if none does or one states a weight, all hosts.
 
-    All hosts of a paced run are its voters. `machines` are those of `hosts_file.hosts`.
+    All hosts vote, and can take over nodes. `machines` are those of `hosts_file.hosts`.
     """
     names = [node.name for node in run_config.plan.nodes]
     run_id = secrets.token_hex(8)
@@ -73,7 +121,8 @@ def create_layout(
     if hosts_file is None:
         return layout
     hosts = hosts_file.list_workers()
-    layout = msgspec.structs.replace(layout, hosts=hosts_file.hosts)
+    timeout = hosts_file.failover_timeout
+    layout = msgspec.structs.replace(layout, hosts=hosts_file.hosts, failover_timeout=timeout)
     weights = _weigh_hosts(hosts, machines[: len(hosts)])
     has_weights = any(host.weight for host in hosts)
     is_mirrored = hosts_file.mirror and len(hosts) > 1 and run_config.speed is not None
@@ -89,8 +138,6 @@ def create_layout(
     mirror_hosts: list[int] = []
     single_host_placements = ([index] * len(names) for index in range(len(hosts)))
     if node_hosts := next(filter(is_acceptable, single_host_placements), None):
-        if not layout.has_voters():
-            return msgspec.structs.replace(layout, hosts=[hosts[node_hosts[0]]])
         if is_mirrored:
             mirror_hosts = [choose_mirror_host(*item, len(hosts)) for item in enumerate(node_hosts)]
     else:
@@ -100,7 +147,27 @@ def create_layout(
             node_hosts, mirror_hosts = place_mirrored_nodes(forecast, groups, weights)
         else:
             node_hosts = place_nodes(forecast, groups, weights)
-    return msgspec.structs.replace(layout, node_hosts=node_hosts, mirror_hosts=mirror_hosts)
+    return msgspec.structs.replace(
+        layout,
+        node_hosts=node_hosts,
+        mirror_hosts=mirror_hosts,
+        second_mirror_hosts=place_second_mirrors(node_hosts, mirror_hosts, len(hosts)),
+    )
+
+
+def create_resource_model(run_config: RunConfig) -> ResourceModel:
+    plan = replace(run_config.plan, contacts=run_config.actual)  # outages fill the stores
+    is_paced = run_config.speed is not None
+    return ResourceModel(plan, run_config.payload_mode, run_config.settings, is_paced)
+
+
+def place_on_hosts(input_directory: Path, hosts_file: HostsFile) -> list[str]:
+    """Return the name of the host on which a new run would place each node."""
+    run_config = load_run_config(input_directory)
+    with contextlib.ExitStack() as resources:
+        machines = hold_daemons(resources, hosts_file.hosts, read_key(hosts_file.key_file))
+    layout = create_layout(run_config, create_resource_model(run_config), hosts_file, machines)
+    return list(map(layout.get_host_name, layout.node_hosts))
 
 
 def _weigh_hosts(hosts: list[HostEntry], machines: list[Machine]) -> list[float]:
@@ -135,7 +202,8 @@ def check_machines(
     combined = PreflightResult()
     witness_hosts = list_recording_witnesses(layout)
     for index in sorted({*layout.list_replica_hosts(), *witness_hosts}):
-        session_counts = layout.mirror_hosts.count(index), witness_hosts.count(index)
+        mirror_count = (layout.mirror_hosts + layout.second_mirror_hosts).count(index)
+        session_counts = mirror_count, witness_hosts.count(index)
         estimate = model.estimate_nodes(layout.get_nodes(index), *session_counts)
         name = f"host {layout.get_host_name(index)}" if layout.hosts else "this machine"
         result = check_resources(estimate, machines[index], name)
@@ -224,13 +292,13 @@ def deploy_run(
         deployment.map_hosts(partial(install_epoch, directory, manifest))
         confirm_for_daemons(directory, manifest)
         update_manifest(run_directory, layout.epoch, layout.run_id, is_deployed=True)
-        retry_on_full_disk(directory, lambda: _write_endpoints(directory, manifest))
+        retry_on_full_disk(directory, lambda: write_endpoints(directory, manifest))
         deployment.map_hosts(lambda _, host: host.start_nodes())
     except OSError as error:
         raise RunError(f"cannot start the nodes: {error}") from error
 
 
-def _write_endpoints(run_directory: Path, manifest: Manifest) -> None:
+def write_endpoints(run_directory: Path, manifest: Manifest) -> None:
     layout = manifest.layout
     if layout.hosts:
         endpoints = Endpoints(

@@ -1,24 +1,24 @@
 """The bodies of the processes that a supervisor forks."""
 
 import os
-import time
+import shutil
 from collections import Counter
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from itertools import chain
 from pathlib import Path
-from typing import Final
 
-from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.host_state import HostState, NodeStatus
+from lighttime.cluster.local.mirroring import create_guard, record_mirror_status
 from lighttime.cluster.local.process_lock import hold_file_lock
-from lighttime.cluster.placement.commit_extents import needs_old_disk_marker
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.cluster.placement.witnesses import (
     has_mirror_server,
     list_consulted_hosts,
     list_witness_hosts,
 )
-from lighttime.emulator.checkpoints import prepare_checkpoints
+from lighttime.emulator.checkpoints.config import CheckpointConfig, StateCodec, create_codec
+from lighttime.emulator.checkpoints.keeper import keep_checkpoints
 from lighttime.emulator.context import (
     STATUS_STOP,
     STATUS_WALL_ORIGIN,
@@ -29,20 +29,20 @@ from lighttime.emulator.context import (
 from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.emulator.mirror.sessions import MirrorAddress
+from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.emulator.mirror.witness import WitnessClient
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_process import run_node
 from lighttime.emulator.route_prefetch import count_prefetchers, prefetch_cost_tables
 from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
-from lighttime.emulator.sync.frame_log import sync_frame_directory
 from lighttime.emulator.sync.table import SyncTable
-from lighttime.plan.file_system import sync_path
+from lighttime.plan.constants import SECOND
 from lighttime.plan.memory import retain_freed_memory
+from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
-from lighttime.store.file_io import create_directory, create_entry
-from lighttime.store.history import History
+from lighttime.store.file_io import create_directory, create_entry, observe_full_disks
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
 from lighttime.store.layout import WATERMARK_NAME, get_watermark_path, has_files
@@ -50,12 +50,19 @@ from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
 
-_DISK_CHECK_TIMEOUT_S: Final = 5.0
-_DISK_CHECK_POLL_INTERVAL_S: Final = 0.05
+
+@cache
+def _load_input(directory: Path, key: bytes | None) -> tuple[RunConfig, StateCodec | None]:
+    """It is cached, so that a rollback forks the nodes at once."""
+    run_config = load_run_config(directory)
+    share_cost_tables(run_config.routing_tables)
+    EmulatedNode(run_config, 0, MemoryStore())  # fills the caches of the plan
+    is_unpaced = run_config.speed is None or run_config.fast_forward
+    return run_config, create_codec(run_config, directory, key) if is_unpaced else None
 
 
 class HostServices:
-    """Built once in the supervisor, so that all nodes share the replay's pages."""
+    """Built in the supervisor, so that all nodes share the replay's pages."""
 
     def __init__(self, state: HostState, assignment: Assignment, key: bytes | None) -> None:
         self._state = state
@@ -64,20 +71,42 @@ class HostServices:
         self._key = key
         if key is not None and has_mirror_server(self._layout):
             get_tls_context(key, is_client=True)
-        self._run_config = load_run_config(state.input_directory)
-        share_cost_tables(self._run_config.routing_tables)
-        EmulatedNode(self._run_config, 0, MemoryStore())  # fills the caches of the plan
-        self._shared_objects = prepare_checkpoints(self._run_config)
+        self._run_config, codec = _load_input(state.input_directory, key)
+        self._has_unpaced_part = self._run_config.speed is None or self._run_config.fast_forward > 0
+        self._checkpoints = self._configure_checkpoints(codec)
         self._table = SyncTable(state.runtime_directory, len(self._layout.node_hosts))
         self._routes = [
             node if host == self._host else self._table.coordinator
             for node, host in enumerate(self._layout.node_hosts)
         ]
-        if self._run_config.speed is None or self._run_config.fast_forward:
-            create_entry(state.frame_directory, create_directory)
+        if self._has_unpaced_part:
+            create_entry(state.checkpoint_directory, create_directory)
+            shutil.rmtree(state.frame_directory, ignore_errors=True)
+
+    def _configure_checkpoints(self, codec: StateCodec | None) -> CheckpointConfig:
+        layout, state = self._layout, self._state
+        count = len(layout.hosts)
+        hosts = [(self._host + 1 + offset) % count for offset in range(count if count > 1 else 0)]
+        return CheckpointConfig(
+            directory=state.checkpoint_directory,
+            runtime_directory=state.runtime_directory,
+            codec=codec,
+            nodes=layout.get_nodes(self._host),
+            store_directories=list(map(state.get_store_directory, layout.node_names)),
+            run_id=layout.run_id,
+            cluster_key=self._key,
+            addresses=[layout.get_address(h) for h in hosts if not layout.hosts[h].voter_only],
+            required_addresses=frozenset(
+                layout.get_address(h) for h in set(hosts) & set(layout.node_hosts) - {self._host}
+            ),
+        )
+
+    def can_roll_back(self) -> bool:
+        """Return whether the failure of a node or of the coordinator restarts all nodes."""
+        return self._has_unpaced_part and not self._has_left_fast_forward()
 
     def run_node(self, node: int, status: memoryview) -> None:
-        completion_path = self._state.get_completion_path(self._layout.epoch, node)
+        observe_full_disks(partial(self._state.record_full_disk, node))
         run_node(
             NodeContext(
                 run_config=self._run_config,
@@ -87,15 +116,13 @@ class HostServices:
                 runtime_directory=self._state.runtime_directory,
                 capture_directory=self._state.capture_directory,
                 store_directory=self._state.get_store_directory(self._layout.node_names[node]),
-                frame_directory=self._state.frame_directory,
                 status=status,
                 open_store=partial(self._open_store, node, status),
                 is_store_disposable=self._is_store_disposable(node),
-                shared_objects=self._shared_objects,
+                checkpoints=self._checkpoints,
                 run_id=self._layout.run_id,
                 epoch=self._layout.epoch,
                 has_left_fast_forward=self._has_left_fast_forward(),
-                completion_path=completion_path if len(set(self._layout.node_hosts)) > 1 else None,
             )
         )
 
@@ -119,31 +146,35 @@ class HostServices:
             key=self._key,
             remote_addresses={host: layout.get_address(host) for host in hosts},
         )
+        statuses = self._state.restore_progress(map(NodeStatus, layout.get_nodes(self._host)))
         context = CoordinatorContext(
             run_config=self._run_config,
             host=self._host,
             node_hosts=layout.node_hosts,
             table=self._table,
-            frame_directory=self._state.frame_directory,
             status=status,
             open_mesh=partial(Mesh, config=mesh_config),
+            can_roll_back=self.can_roll_back,
+            writes_checkpoints=self._checkpoints.codec is not None,
+            reached_time=min(status.plan_time for status in statuses),
         )
         retain_freed_memory()
         Coordinator(context).schedule_nodes()
 
     def list_workers(self) -> list[tuple[str, Callable[[], None]]]:
-        """Return the name and body of each background process. No result depends on them."""
+        """Return the name and body of each background process. Each can restart by itself."""
         nodes = self._layout.get_nodes(self._host)
         part_count = count_prefetchers(self._run_config, len(os.sched_getaffinity(0)))
         prefetch_part = partial(
             prefetch_cost_tables, self._run_config, self._table.progress_times, nodes, part_count
         )
         workers: list[tuple[str, Callable[[], None]]] = [
-            ("prefetcher", partial(prefetch_part, part)) for part in range(part_count)
+            ("prefetcher", partial(prefetch_part, part))
+            for part in range(part_count if nodes else 0)
         ]
-        if self._run_config.speed is None or self._run_config.fast_forward:
+        if self._has_unpaced_part and (nodes or self._checkpoints.addresses):
             workers.append(
-                ("log-syncer", partial(sync_frame_directory, self._state.frame_directory))
+                ("checkpoint-keeper", partial(keep_checkpoints, self._checkpoints, self._table))
             )
         return workers
 
@@ -157,21 +188,8 @@ class HostServices:
             self._key,
             layout.epoch,
             host_name,
-            self._mark_disk_if_old,
+            partial(create_guard, state, is_mirror=True),
         )
-
-    def _mark_disk_if_old(self, node: int, history: History, confirmed_sequence: int) -> None:
-        layout, state = self._layout, self._state
-        has_served = state.read_served_epoch() == layout.epoch
-        min_epoch = layout.epoch if has_served else layout.required_epoch
-        target = state.read_catch_up_targets().get(node, 0)
-        if needs_old_disk_marker(history, confirmed_sequence, min_epoch, target):
-            create_entry(state.old_disk_path, Path.touch)
-            sync_path(state.control_directory)
-            # Until `check_disk` deletes the marker, the loss of any peer needs `resume --force`.
-            deadline = time.monotonic() + _DISK_CHECK_TIMEOUT_S
-            while state.old_disk_path.exists() and time.monotonic() < deadline:
-                time.sleep(_DISK_CHECK_POLL_INTERVAL_S)
 
     def _is_store_disposable(self, node: int) -> bool:
         """In a paced run, only the store's own identity can show that it has served no client."""
@@ -195,7 +213,6 @@ class HostServices:
             MirrorAddress(layout.get_host_name(host), layout.get_address(host), node_count)
             for host in hosts
         ]
-        report_error = partial(self._state.record_mirror_error, node)
         first_epoch = layout.epoch if layout.is_forced else 0
         return WitnessClient(
             addresses,
@@ -204,8 +221,38 @@ class HostServices:
             node,
             layout.epoch,
             first_epoch,
-            report_error,
+            lambda error: record_mirror_status(self._state, node, MirrorStatus(error)),
             is_recording=bool(list_witness_hosts(layout)[self._host]),
+        )
+
+    def _create_replicator(self, node: int, status: memoryview, has_served: bool) -> MirrorClient:
+        assert self._key is not None
+        layout = self._layout
+        counts = Counter(
+            chain(layout.mirror_hosts, layout.second_mirror_hosts, *layout.previous_mirror_hosts)
+        )
+
+        def list_addresses(hosts: list[int]) -> list[MirrorAddress]:
+            return [
+                MirrorAddress(layout.get_host_name(host), layout.get_address(host), counts[host])
+                for host in hosts
+            ]
+
+        return MirrorClient(
+            list_addresses(layout.get_mirrors(node)),
+            self._key,
+            layout.run_id,
+            node,
+            layout.epoch,
+            list_addresses([] if has_served else layout.get_previous_mirrors(node)),
+            host=layout.get_host_name(self._host),
+            spare_addresses=list_addresses(layout.list_spare_hosts(node)),
+            replacement_timeout=layout.failover_timeout / SECOND,
+            guard=create_guard(self._state, node, is_mirror=False),
+            is_forced=layout.is_forced,
+            report_status=partial(record_mirror_status, self._state, node),
+            report_progress=partial(record_step, status),
+            is_stopping=lambda: status[STATUS_STOP] != 0,
         )
 
     def _open_store(self, node: int, status: memoryview) -> Store:
@@ -214,28 +261,11 @@ class HostServices:
         report_progress = partial(record_step, status)
         if layout.speed is None:  # all its content can be recomputed
             return DiskStore(directory, report_progress=report_progress)
-        # The clock starts only once each store and its mirror are complete in this epoch.
+        # The clock starts only once each store and one of its mirrors are complete in this epoch.
         has_served = self._state.read_served_epoch() == layout.epoch
         replicator = None
         if layout.mirror_hosts:
-            assert self._key is not None
-            counts = Counter(chain(layout.mirror_hosts, *layout.previous_mirror_hosts))
-            address, *previous_addresses = (
-                MirrorAddress(layout.get_host_name(host), layout.get_address(host), counts[host])
-                for host in (layout.mirror_hosts[node], *layout.get_previous_mirrors(node))
-            )
-            replicator = MirrorClient(
-                address=address,
-                key=self._key,
-                run_id=layout.run_id,
-                node=node,
-                epoch=layout.epoch,
-                previous_addresses=[] if has_served else previous_addresses,
-                report_error=partial(self._state.record_mirror_error, node),
-                report_progress=report_progress,
-                is_stopping=lambda: status[STATUS_STOP] != 0,
-                report_comparison=self._mark_disk_if_old,
-            )
+            replicator = self._create_replicator(node, status, has_served)
         host_name = layout.get_host_name(self._host)
         is_disposable = self._is_store_disposable(node)
         watermark_path = get_watermark_path(self._state.directory, node)
