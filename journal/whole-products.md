@@ -98,7 +98,7 @@ Eviction was not switched off: opposing files deadlock without it. **The goal of
 | Without outages | 94.8% (73.3) | 96.5% (83.9) | 97% (90) |
 | With outages | 87.9% (62.4) | 91.1% (71.4) | 92% (80) |
 
-**Both targets are missed.** Six of these plans chose the two rows on further copies and on blocks without a report; before those, the figures were
+**Both targets are missed;** [the order of repairs](repair-order.md) continues this. Six of these plans chose the two rows on further copies and on blocks without a report; before those, the figures were
 96.4% (82.9) and 90.9% (69.7), with 43 of 72 runs over a point better and none a point worse.
 
 The bound knows all outages, divides products, and repairs losses in no time. The program's own optimum, without the last round trips, is 91% to 94% of it on

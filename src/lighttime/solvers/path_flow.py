@@ -175,7 +175,7 @@ class PathFlowSolver:
     def solve_flow(self, max_row_count: float, max_gap: float = _MAX_RELATIVE_GAP) -> PathFlow:
         """Iterate until the value is within the fraction `max_gap` of the upper bound.
 
-        Stop early once the paths' rows, summed over the rounds of all calls, exceed `max_row_count`.
+        Stop early once the paths' rows, summed over all calls' rounds, exceed `max_row_count`.
         """
         dual = self._compute_dual()
         load_limit = self._compute_load_limit(*dual[1:])
