@@ -62,8 +62,8 @@ def promote_bulk_blocks(patcher):
 
 @register_defect(make_announced_outage_run_config, "link.outside_plan")
 def radiate_during_announced_outage(patcher):
-    def use_planned_contacts(channel, _, run_config, link, *__):
-        channel.schedule = ContactCursor(run_config.plan.contacts, link)
+    def use_planned_contacts(channel, _, timeline, link, *__):
+        channel.schedule = ContactCursor(timeline.run_config.plan.contacts, link)
 
     patcher.call_after(Channel, "__init__", use_planned_contacts)
 
@@ -87,8 +87,8 @@ def preempt_within_segment(patcher):
 
 @register_defect(audit_cases.make_expiry_run_config, "link.outside_contact")
 def carry_segments_during_outage(patcher):
-    def use_planned_contacts(channel, _, run_config, link, *__):
-        channel._actual = ContactCursor(run_config.plan.contacts, link)
+    def use_planned_contacts(channel, _, timeline, link, *__):
+        channel._actual = ContactCursor(timeline.run_config.plan.contacts, link)
 
     patcher.call_after(Channel, "__init__", use_planned_contacts)
 
