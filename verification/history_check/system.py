@@ -144,13 +144,13 @@ class System(contextlib.ExitStack):
         options, indexes = self._options, sorted(indexes)
         lines = [f'key_file = "{self.testbed.key_file.name}"']
         lines += ["mirror = false"] * options.no_mirror
-        has_weights = not options.one_node_host
         lines.append(f'failover_timeout = "{options.failover or OPERATOR_TIMEOUT_S} s"')
         for index in indexes:
             is_voter_only = options.voter_only and index == options.daemons - 1
             lines += ["[[hosts]]", f'name = "{self.daemon_directories[index].name}"']
             lines += [f'address = "{self._get_address(index)}"', f"port = {self._ports[index]}"]
-            lines += ["voter_only = true"] if is_voter_only else ["weight = 1"] * has_weights
+            weight = 1_000_000 if options.one_node_host and index == 0 else 1
+            lines.append("voter_only = true" if is_voter_only else f"weight = {weight}")
         path = self._directory / f"hosts-{'-'.join(map(str, indexes))}.toml"
         path.write_text("\n".join(lines) + "\n")
         return path
