@@ -3,7 +3,7 @@
 from typing import Final
 
 from lighttime.ledger.schema import STATE_QUEUED
-from lighttime.plan.constants import EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER
+from lighttime.plan.constants import ALL_LINK_TYPES, EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER
 from lighttime.plan.cursor import compute_volume
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
@@ -52,7 +52,10 @@ class Aggregator:
         self.by_deadline = by_deadline
         self._processing_round_trip: int = 2 * span.context.settings.processing_delay
         self._expired = _ExpiredRanges(span)
+        self._radios = [link.radio for link in span.transmitters]
+        self._chosen_range: BundleRange | None = None
         self.block_key = 0  # of the latest block
+        self.block_size = 0  # its encoded bytes
         self.block_deadline = NEVER  # for the arrival of that block at the neighbor
 
     def get_ready_time(self, transmitter: Transmitter) -> int:
@@ -68,11 +71,11 @@ class Aggregator:
             if self._is_ready(heap, priority, transmitter):
                 if not self.by_deadline:
                     return 0
-                found = self._find_next(heap)
-                if found is not None:
-                    assignment, head = found
-                    timely = self._find_timely(assignment, head, transmitter)
-                    key = min(key, assignment.get_key(timely or head))
+                head = self._find_next(heap)
+                if head is not None:
+                    assignment = self._choose_assignment(heap, head, transmitter)
+                    if assignment is not None:
+                        key = min(key, assignment.get_key(self._chosen_range or head))
         return key
 
     def find_next_range(
@@ -81,9 +84,17 @@ class Aggregator:
         """Return the first range that `select_block` would take now, with its assignment."""
         for heap in self._hop.heaps:
             if self._is_ready(heap, priority, transmitter):
-                found = self._find_next(heap)
-                if found is not None:
-                    return found
+                head = self._find_next(heap)
+                if head is None:
+                    continue
+                first = heap.get_first_assignment()
+                if not self.is_too_distant(
+                    transmitter, first.get_hop_deadline(head), heap.link_mask
+                ):
+                    return first, head
+                assignment = self._choose_assignment(heap, head, transmitter)
+                if assignment is not None:
+                    return assignment, self._chosen_range or head
         return None
 
     def select_block(self, priority: int, transmitter: Transmitter) -> list[BundleRange]:
@@ -94,6 +105,18 @@ class Aggregator:
                 if ranges:
                     return ranges
         return []
+
+    def is_too_distant(self, transmitter: Transmitter, expiry: int, link_mask: int) -> bool:
+        """Return whether `expiry` is within the delay of `transmitter`, and a nearer is open."""
+        now, schedule = self._context.now, transmitter.radio.schedule
+        schedule.seek(now)
+        return expiry < now + schedule.delay and any(
+            link.type_bit & link_mask
+            and link.get_failure_time() <= transmitter.get_failure_time()
+            and link.can_finish(now, 0)
+            and link.radio.schedule.delay < schedule.delay
+            for link in self._span.transmitters
+        )
 
     def _is_ready(self, heap: AssignmentHeap, priority: int, transmitter: Transmitter) -> bool:
         return (
@@ -170,14 +193,18 @@ class Aggregator:
 
     def _list_usable_radios(self, heap: AssignmentHeap) -> list[Radio]:
         """Return the radios that `heap` permits. A failed link counts, or it gets no traffic."""
+        if heap.link_mask == ALL_LINK_TYPES:
+            return self._radios
         return [link.radio for link in self._span.transmitters if link.type_bit & heap.link_mask]
 
-    def _find_next(self, heap: AssignmentHeap) -> tuple[Assignment, BundleRange] | None:
-        """Return the most urgent range that is alive, and not known to lack credit."""
+    def _find_next(self, heap: AssignmentHeap) -> BundleRange | None:
+        """Return the most urgent range that is alive, and not known to lack credit.
+
+        Its assignment is then the first of `heap`.
+        """
         now = self._context.now
         radios = self._list_usable_radios(heap)
-        while (found := heap.find_next(now, radios)) is not None:
-            assignment, bundle_range = found
+        while (bundle_range := heap.find_next(now, radios)) is not None:
             holding = bundle_range.holding
             if bundle_range.expiry < now:
                 expired_count = holding.find_first_alive(now) - bundle_range.first
@@ -186,10 +213,40 @@ class Aggregator:
                 bundle_range.move_to(self._expired)
                 self._context.advance_timer(holding, now)
             elif self._back_pressure.is_full(holding) and not self._count_sendable(bundle_range):
-                self._back_pressure.block_assignment(assignment, bundle_range)
+                self._back_pressure.block_assignment(heap.get_first_assignment(), bundle_range)
             else:
                 break
-        return found
+        return bundle_range
+
+    def _choose_assignment(
+        self, heap: AssignmentHeap, head: BundleRange, transmitter: Transmitter
+    ) -> Assignment | None:
+        """Return the assignment that `transmitter` serves next, and set `_chosen_range`.
+
+        That is None for `head`, the first range of `heap`. Other classes pass one that has no
+        timely range, if its first expires within the link's delay.
+        """
+        first, self._chosen_range = heap.get_first_assignment(), None
+        if len(self._span.transmitters) == 1:
+            return first
+        self._chosen_range = self._find_timely(first, head, transmitter)
+        if self._chosen_range is not None or not self.is_too_distant(
+            transmitter, first.get_hop_deadline(head), heap.link_mask
+        ):
+            return first
+        chosen: Assignment | None = None
+        min_key, radios = NO_KEY, self._list_usable_radios(heap)
+        for other in [item for queue in self._hop.queues for item in queue.assignments]:
+            found = other.find_range(self._context.now, radios) if other.scheduler is heap else None
+            if found is not None and self._count_sendable(found):
+                found = self._find_timely(other, found, transmitter)
+                if (
+                    found is not None
+                    and other.get_key(found) < min_key
+                    and not self.is_too_distant(transmitter, found.expiry, heap.link_mask)
+                ):
+                    chosen, self._chosen_range, min_key = other, found, other.get_key(found)
+        return chosen
 
     def _find_timely(
         self, assignment: Assignment, head: BundleRange, transmitter: Transmitter
@@ -198,8 +255,6 @@ class Aggregator:
 
         The ranges before it stay queued for the parallel links.
         """
-        if len(self._span.transmitters) == 1:
-            return head
         found = assignment.find_timely_range(self._context.now, transmitter.radio, head)
         return found if found is None or found is head or self._count_sendable(found) else None
 
@@ -226,9 +281,11 @@ class Aggregator:
         selected_size = 0
         remaining_charge = credit.max_block_charge
         selected: list[BundleRange] = []
-        while (found := self._find_next(heap)) is not None and (selected or not self._expired.size):
-            assignment, head = found
-            bundle_range = self._find_timely(assignment, head, transmitter) or head
+        while (head := self._find_next(heap)) is not None and (selected or not self._expired.size):
+            assignment = self._choose_assignment(heap, head, transmitter)
+            if assignment is None:
+                break
+            bundle_range = self._chosen_range or head
             holding, decision = bundle_range.holding, bundle_range.decision
             size = bundle_range.encoded_size
             if decision is not None and decision.max_block_size:
@@ -278,4 +335,5 @@ class Aggregator:
             remaining_charge -= charge
             if is_alone:
                 break
+        self.block_size = selected_size
         return selected

@@ -16,12 +16,7 @@ from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQ
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import Allocation, ClassPlan
-from lighttime.protocol.routing.interface import (
-    BASIS_CHEAPEST,
-    BASIS_QUOTA,
-    BASIS_SPARE,
-    BASIS_VISITED,
-)
+from lighttime.protocol.routing.interface import BASIS_CHEAPEST, BASIS_VISITED
 from lighttime.protocol.routing.route import Route, Volume
 from lighttime.protocol.routing.route_finder import MIN_SLACK_HOPS, RouteFinder
 from lighttime.protocol.timers import Scheduler, Timer
@@ -228,8 +223,11 @@ class PlannedQueue(ClassQueue):
 
 @mypyc_attr(free_list_len=1)
 class RouteAssignment(Assignment):
-    def __init__(self, queue: PlannedQueue, hop: HopQueue, allocation: Allocation) -> None:
+    def __init__(
+        self, queue: PlannedQueue, hop: HopQueue, allocation: Allocation, router: BalancedRouter
+    ) -> None:
         super().__init__(queue, hop)
+        self._router = router
         self._queue = queue
         self.allocation = allocation
         self.size = allocation.size
@@ -244,9 +242,9 @@ class RouteAssignment(Assignment):
         allocation.min_expiry = min(allocation.min_expiry, bundle_range.queue_key)
         self.size = allocation.size
 
-    def find_fallback(self, router: BalancedRouter, now: int) -> None:
+    def find_fallback(self, now: int) -> None:
         head = self.queue.get_head()
-        self.allocation.find_fallback(RouteFinder(router, now, head, -1, NEVER), head)
+        self.allocation.find_fallback(RouteFinder(self._router, now, head, -1, NEVER), head)
 
     def find_visited(self, bundle_range: BundleRange) -> int:
         """Return the previous hop or source of `bundle_range` if the route has it, or -1."""
@@ -343,7 +341,9 @@ class RouteAssignment(Assignment):
         expiry = max(bundle_range.queue_key, allocation.min_expiry)
         key = expiry - allocation.route.latency
         if expiry < allocation.fallback_arrival:
-            key = min(key, allocation.get_last_departure(bundle_range))
+            key = min(
+                key, min(allocation.reserved_rank, allocation.get_last_departure(bundle_range))
+            )
         return key + NEVER if allocation.is_excess else key
 
     def get_hop_deadline(self, bundle_range: BundleRange) -> int:
@@ -387,12 +387,13 @@ class RouteAssignment(Assignment):
     def _measure_next_fragment(self, sent: BundleRange) -> int:
         """Return the size of the next waiting fragments of the submission of `sent`, or 0.
 
-        On a contended plan, it exceeds the allocation: an overloaded relay then has all of it.
+        On an overloaded plan, they exceed the allocation, so that one relay has the submission.
+        If the quotas carry the whole forecast, that excess would displace another one.
         """
         holding = sent.holding
-        if not holding.is_fragment or sent.is_speculative or holding.priority == EXPEDITED:
+        if not self._router.is_overloaded or holding.priority == EXPEDITED:
             return 0
-        if self.basis not in (BASIS_QUOTA, BASIS_SPARE) and not self.allocation.is_excess:
+        if not holding.is_fragment or sent.is_speculative:
             return 0
         found = self._queue.find_range(sent.queue_key)
         if found is None or found.holding.stream != holding.stream:

@@ -51,6 +51,9 @@ class Allocation(Volume):
         self.release_time = 0 if route.quota is None else route.quota.start
         # Bundles that expire before this have no timely route after the limit; -1 until known.
         self.fallback_arrival = -1
+        self.reserved_rank = (
+            NEVER  # without a fallback, it precedes the airtime reserved after this
+        )
         self.is_excess = False  # it takes only airtime that the planned traffic leaves idle
 
     def get_last_departure(self, bundle: BundleRange) -> int:
@@ -100,7 +103,6 @@ class ClassPlan:
         self.has_reused_route = False
         self._offset = 0  # the bytes of the queue that are allocated or skipped
         self._airtime = 0
-        self._quota_excess: dict[int, int] = {}  # by window: bytes that rounding up has added
         self._may_search = True
         self._quotas: list[Quota] = []
 
@@ -316,16 +318,12 @@ class ClassPlan:
     def _find_quota_route(self, quota: Quota, bundle: BundleRange, expiry: int) -> Route | None:
         router, finder = self._router, self.finder
         search, hop = router.search, RouteHop(router.search, router.node, quota.window)
-        size = quota.size - self._quota_excess.get(quota.window, 0)
+        size = quota.size
         load = router.loads.windows.get(quota.window)
         for booking in [] if load is None else load.bookings:
             other = booking.volume
             if other.route.quota is quota:
                 size -= other.size if other.precedes(finder.priority, expiry) else 0
-        if size < 0:
-            self._quota_excess[quota.window] = max(
-                0, self._quota_excess.get(quota.window, 0) - quota.size
-            )
         if (
             size <= 0
             or quota.arrival > self._deadline
@@ -344,17 +342,20 @@ class ClassPlan:
         arrival, windows = finder.find_windows(
             hop.receiver, time, bundle.encoded_size, bundle.holding.charge, self._deadline
         )
-        route = Route(search, router.node, [quota.window])
+        route = router.create_route([quota.window], bundle.encoded_size)
         route.project_bundle(
             self._now, bundle.encoded_size, {}, router.loads, finder.priority, expiry
         )
         if max(arrival, route.arrival) >= NEVER or bundle.holding.charge > route.max_size:
             return None
-        whole_route = Route(search, router.node, [quota.window, *windows])
+        whole_route = router.create_route([quota.window, *windows], bundle.encoded_size)
         whole_route.project_bundle(self._now, bundle.encoded_size, {}, None, 0, 0)
         if finder.add_outages(whole_route, {}, quota.end):
             return None
         route.quota, route.latency = quota, whole_route.latency
+        if router.is_overloaded:  # other bundles can use the quota, and have time for a repair
+            for later in whole_route.hops[1:]:
+                arrival += 2 * later.latency if router.losses.item(later.first_row) else 0
         route.onward_limit = whole_route.find_departure_limit(bundle.encoded_size)
         # Relays send bundles with deadlines ahead of the traffic that delays the quota's arrival.
         arrival = arrival if self._has_deadlines else max(arrival, quota.arrival)
@@ -423,7 +424,6 @@ class ClassPlan:
         rest = queue.size - max(self._offset, queue.measure_below(route.arrival))
         # Rounding up keeps a bottleneck downstream busy.
         size = min(rest, -(-route.relay_capacity // unit) * unit)
-        self._quota_excess[route.hops[0].window] = max(0, size - route.relay_capacity)
         if size > 0:
             allocation = Allocation(route, bundle, max(expiry, route.arrival), size, BASIS_QUOTA)
             self._offset += size
@@ -492,6 +492,13 @@ class ClassPlan:
                 for allocation in allocations:
                     if quota.window == allocation.route.hops[0].window:
                         allocation.quota = allocation.route.quota or quota
+        if self._has_deadlines and self._router.reservations:
+            head = queue.get_head()
+            for allocation in allocations:
+                allocation.find_fallback(self.finder, head)
+                allocation.reserved_rank = self._router.find_reserved_rank(
+                    allocation.route.hops[0], head, allocation.fallback_arrival
+                )
         # The first allocation is the one that the ledger names.
         for index, allocation in enumerate(allocations):
             if allocation.is_booked:
