@@ -236,6 +236,10 @@ def test_node_serves_without_one_of_its_mirrors(text):
         assert simulation.clients.request_counts == {0: 0}, simulation.cluster.trace
 
 
+def test_restore_that_is_detected_after_an_epoch_was_planned_loses_nothing():
+    assert "limit" not in count_outcomes([draw_schedule(104244, has_failovers=True)])
+
+
 def test_shrinking_removes_the_actions_that_do_not_matter(monkeypatch):
     monkeypatch.setattr(*DEFECTS["witnessed frame"])
     schedule = list_schedules(UNMIRRORED, "run; boot b; back_up a; heal; restore a; crash b")[0]

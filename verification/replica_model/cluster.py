@@ -75,6 +75,7 @@ class Disk:
     owners: dict[int, Owner] = field(default_factory=dict)
     witnesses: dict[tuple[int, int], WitnessedFrame] = field(default_factory=dict)
     has_old_disk_marker: bool = False
+    exempt_nodes: frozenset[int] = frozenset()  # in that marker
 
     def copy_files(self) -> Self:
         return replace(self, **{k: dict(v) for k, v in vars(self).items() if isinstance(v, dict)})
@@ -168,7 +169,8 @@ class Machine(Voter):
         disk = self.disk
         replica = disk.get_replicas(is_mirror).get(node, Replica())
         version = self.versions.get((node, is_mirror))
-        is_suspect = restore_guard.is_suspect(replica.history, version, disk.has_old_disk_marker)
+        is_disk_old = disk.has_old_disk_marker and node not in disk.exempt_nodes
+        is_suspect = restore_guard.is_suspect(replica.history, version, is_disk_old)
         host = replica.identity_host or self.get_name()
         return ReplicaState(
             replica.history, replica.identity_epoch, host, not is_mirror, is_suspect
@@ -177,12 +179,12 @@ class Machine(Voter):
     def inspect_replica(self, node: int, is_mirror: bool) -> ReplicaState:
         """The steps of `RestoreGuard.inspect_history`."""
         state = self.get_replica_state(node, is_mirror)
-        if state.is_suspect and state.history.sequence:
+        if state.is_suspect and (node, is_mirror) in self.versions and state.history.sequence:
             self.mark_disk()
         return state
 
     def mark_disk(self) -> None:
-        self.disk.has_old_disk_marker = True
+        self.disk.has_old_disk_marker, self.disk.exempt_nodes = True, frozenset()
 
     def get_commit_extents(self, min_epoch: int) -> CommitExtents:
         """The steps of `inventory.read_commit_extents`."""

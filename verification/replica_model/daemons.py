@@ -37,7 +37,7 @@ class Daemon:
                     if NODE_NAMES[node] not in machine.processes:
                         process = Node(cluster, self._oracle, self._clients, machine, node)
                         machine.processes[NODE_NAMES[node]] = process.run_process()
-                self._clear_old_disk_marker()
+                self._update_old_disk_marker()
                 voters = self._open_voters() if machine.disk.host == layout.node_hosts[0] else None
                 yield from synchronize_pace(cluster, machine, layout, voters)
                 for _ in range(PEER_CHECK_INTERVAL * machine.has_clock):
@@ -100,14 +100,14 @@ class Daemon:
         if commit_extents.has_old_disk(machine.get_commit_extents(layout.epoch), peers):
             machine.mark_disk()
 
-    def _clear_old_disk_marker(self) -> None:
-        """The steps of `disk_check.clear_old_disk_marker`."""
-        machine, epoch = self._machine, self._layout.epoch
-        if machine.disk.has_old_disk_marker and machine.disk.served_epoch == epoch:
-            extents = machine.get_commit_extents(epoch)
-            machine.disk.has_old_disk_marker = bool(
-                extents.unverified_nodes or extents.has_suspects()
-            )
+    def _update_old_disk_marker(self) -> None:
+        """The steps of `disk_check.update_old_disk_marker`."""
+        disk, epoch = self._machine.disk, self._layout.epoch
+        if disk.has_old_disk_marker and disk.served_epoch == epoch:
+            extents = self._machine.get_commit_extents(epoch)
+            nodes = frozenset(extents.replicas.keys() - extents.unverified_nodes)
+            if not any(item.is_suspect for node in nodes for item in extents.replicas[node]):
+                disk.has_old_disk_marker, disk.exempt_nodes = bool(extents.unverified_nodes), nodes
 
 
 def synchronize_pace(

@@ -284,7 +284,7 @@ class Node:
     def _sync_store(self, store: Replica) -> None:
         self._write_replica(self._machine, self._disk.stores, store)
         if store.history.members:
-            self._machine.versions[self._node, False] = store.history.get_version()[1:]
+            self._oracle.record_version(self._machine, self._node, False)
 
     def _commit_frame(self, store: Replica) -> Process:
         """A mirror may sync the last frame of `store` before the node does, but a witness not."""
@@ -332,7 +332,7 @@ class Node:
                     if not self._is_connected(host, machine, session):
                         break
                     self._complete_replica(machine, disk.mirrors)
-                    machine.versions[node, True] = store.history.get_version()[1:]
+                    self._oracle.record_version(machine, node, True)
                     self._synced_sequences[host] = store.history.sequence
                 yield
 

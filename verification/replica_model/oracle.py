@@ -11,7 +11,7 @@ declares the disk lost:
 
 A restored host also witnesses all operations that it has lost once its store or a sole mirror
 catches up with frames that were confirmed before the restore. If its processes have kept running,
-it witnesses those of each replica that is opened. Neither holds if another disk is rolled back too.
+it witnesses what each opened replica had synced. Neither holds if another disk is rolled back too.
 
 A fact may be contradicted only if an old copy has replaced a disk that had it, and no witness is
 left among those whom the contradicting hosts know. That is the stated limit. Empty disks, lost run
@@ -72,6 +72,7 @@ class Oracle:
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
         self._restored_voters: dict[Fact, set[Voter]] = defaultdict(set)  # that have lost it
         self._detectors: dict[Fact, set[Voter]] = defaultdict(set)  # that have caught up in part
+        self._versioned_operations: dict[tuple[Machine, int, bool], frozenset[Operation]] = {}
         self._outdated_replicas: dict[Voter, list[Replica]] = {}  # that show the host's restore
 
     def _list_facts(self, voter: Voter) -> set[Fact]:
@@ -126,11 +127,17 @@ class Oracle:
                 if self._restored_voters[operation] == {machine}:
                     self._detectors[operation].add(machine)
 
+    def record_version(self, machine: Machine, node: int, is_mirror: bool) -> None:
+        """`machine` keeps the version of a replica in shared memory."""
+        replica = machine.disk.get_replicas(is_mirror)[node]
+        machine.versions[node, is_mirror] = replica.history.get_version()[1:]
+        self._versioned_operations[machine, node, is_mirror] = replica.operations
+
     def record_opening(self, machine: Machine, node: int, is_mirror: bool) -> None:
         replica = machine.disk.get_replicas(is_mirror).get(node)
         if replica and (node, is_mirror) in machine.versions:
-            for operation in self.confirmed.keys() - replica.operations:
-                if operation.node == node and machine in self._restored_voters[operation]:
+            for operation in self._versioned_operations[machine, node, is_mirror]:
+                if operation not in replica.operations:
                     self._detectors[operation].add(machine)
 
     def record_first_installation(self, machine: Machine, directory: RunDirectory) -> None:

@@ -103,9 +103,7 @@ class ReplicaSelection:
         self._epoch = epoch
 
     def add_replica(self, host: str, replica: ReplicaState) -> None:
-        """The change that began an epoch has judged the suspects, with evidence that is gone."""
-        is_suspect = replica.is_suspect and self.required_epoch == self._epoch
-        self.replicas[host] = replace(replica, is_suspect=is_suspect)
+        self.replicas[host] = replica
 
     def can_skip_mirrors(self, has_synced_version: bool) -> bool:
         """Return whether the store is known to be intact, so that one of two mirrors may be down.

@@ -2,6 +2,7 @@
 
 import os
 import struct
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -25,10 +26,11 @@ class RestoreGuard:
     peers, and has the last frame that the replica has synced since.
 
     `marker_path` is on the disk, and exists once any replica there was found restored. It stands
-    for those whose shared memory is lost, or which have not been compared yet.
+    for those without a version, except for the nodes that it lists as having caught up since.
     """
 
-    def __init__(self, version_path: Path, marker_path: Path) -> None:
+    def __init__(self, version_path: Path, marker_path: Path, node: int) -> None:
+        self._node = node
         self._version_path = version_path
         self._marker_path = marker_path
         self._fd: int | None = None
@@ -39,10 +41,15 @@ class RestoreGuard:
             return term, sequence
         return None
 
+    def is_disk_old(self) -> bool:
+        exempt_nodes = read_exempt_nodes(self._marker_path)
+        return exempt_nodes is not None and self._node not in exempt_nodes
+
     def inspect_history(self, history: History) -> bool:
         """Return `is_suspect` for a replica that no process writes, and mark a restored disk."""
-        result = is_suspect(history, self.read_version(), self._marker_path.exists())
-        if result and history.sequence:
+        version = self.read_version()
+        result = is_suspect(history, version, self.is_disk_old())
+        if result and version is not None and history.sequence:
             self.mark_disk()
         return result
 
@@ -64,6 +71,17 @@ class RestoreGuard:
             self._fd = None
 
 
-def mark_old_disk(marker_path: Path) -> None:
-    create_entry(marker_path, Path.touch)
+def read_exempt_nodes(marker_path: Path) -> set[int] | None:
+    """Return None without a marker. A line that a crash has cut short does not count."""
+    try:
+        lines = marker_path.read_bytes().split(b"\n")[:-1]
+    except FileNotFoundError:
+        return None
+    return {int(line) for line in lines if line.isdigit()}
+
+
+def mark_old_disk(marker_path: Path, exempt_nodes: Iterable[int] = ()) -> None:
+    text = "".join(f"{node}\n" for node in sorted(exempt_nodes))
+    create_entry(marker_path, lambda path: path.write_text(text))
+    sync_path(marker_path)
     sync_path(marker_path.parent)

@@ -105,10 +105,11 @@ def read_commit_extents(
         if node not in extents.acknowledged or identity.epoch < min_epoch:
             continue
         # The version never exceeds the log, and the marker precedes a catch-up.
-        version = create_guard(state, node, is_mirror=is_mirror).read_version()
+        guard = create_guard(state, node, is_mirror=is_mirror)
+        version = guard.read_version()
         if not (history := _read_history(directory)).sequence:
             continue
-        is_old = is_suspect(history, version, state.old_disk_path.exists())
+        is_old = is_suspect(history, version, guard.is_disk_old())
         replica = ReplicaState(history, identity.epoch, identity.host, not is_mirror, is_old)
         extents.replicas.setdefault(node, []).append(replica)
         if version is None:
@@ -120,15 +121,15 @@ def read_commit_extents(
     return extents
 
 
-def list_unverified_nodes(state: HostState, assignment: Assignment, min_epoch: int) -> list[int]:
-    """Like `CommitExtents.unverified_nodes`, without reading the logs."""
-    return [
-        identity.node
-        for directory, identity in _list_replicas(state, assignment)
-        for is_mirror in [directory.parent == state.mirror_directory]
-        if identity.epoch >= min_epoch
-        and create_guard(state, identity.node, is_mirror=is_mirror).read_version() is None
-    ]
+def list_verified_nodes(state: HostState, assignment: Assignment) -> dict[int, bool]:
+    """Return, by node, whether its replicas of the assigned epoch have versions. No log is read."""
+    nodes: dict[int, bool] = {}
+    for directory, identity in _list_replicas(state, assignment):
+        if identity.epoch >= assignment.layout.epoch:
+            is_mirror = directory.parent == state.mirror_directory
+            version = create_guard(state, identity.node, is_mirror=is_mirror).read_version()
+            nodes[identity.node] = nodes.get(identity.node, True) and version is not None
+    return nodes
 
 
 def _list_replicas(

@@ -13,7 +13,7 @@ _STATUS_DIRECTORY_NAME: Final = "mirror-status"
 
 def create_guard(state: HostState, node: int, *, is_mirror: bool) -> RestoreGuard:
     name = f"{'mirror' if is_mirror else 'store'}-{node}.version"
-    return RestoreGuard(state.runtime_directory / name, state.old_disk_path)
+    return RestoreGuard(state.runtime_directory / name, state.old_disk_path, node)
 
 
 def record_mirror_status(state: HostState, node: int, status: MirrorStatus) -> None:

@@ -3,10 +3,10 @@
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import HostState
-from lighttime.cluster.local.inventory import list_unverified_nodes, read_commit_extents
+from lighttime.cluster.local.inventory import list_verified_nodes, read_commit_extents
 from lighttime.cluster.placement.commit_extents import has_old_disk
 from lighttime.cluster.placement.layout import Assignment
-from lighttime.store.restore_guard import mark_old_disk
+from lighttime.store.restore_guard import mark_old_disk, read_exempt_nodes
 
 
 def check_disk(
@@ -30,14 +30,25 @@ def check_disk(
         mark_old_disk(state.old_disk_path)
 
 
-def clear_old_disk_marker(state: HostState) -> None:
-    """Delete the marker once every replica of the serving epoch has caught up."""
-    assignment = state.read_assignment() if state.old_disk_path.exists() else None
+def update_old_disk_marker(state: HostState) -> None:
+    """Exempt the replicas of the serving epoch that have caught up, or delete it if all have."""
+    path = state.old_disk_path
+    exempt_nodes = read_exempt_nodes(path)
+    assignment = None if exempt_nodes is None else state.read_assignment()
     if assignment is None or state.read_served_epoch() != (epoch := assignment.layout.epoch):
         return
-    if list_unverified_nodes(state, assignment, epoch):
+    verified = list_verified_nodes(state, assignment)
+    nodes = {node for node, is_verified in verified.items() if is_verified}
+    is_complete = len(nodes) == len(verified)
+    if (nodes == exempt_nodes and not is_complete) or _has_suspects(state, epoch, nodes):
         return
-    if not read_commit_extents(state, epoch).has_suspects():
-        state.old_disk_path.unlink(missing_ok=True)
-        if read_commit_extents(state, epoch).has_suspects():  # another restore has intervened
-            mark_old_disk(state.old_disk_path)
+    if is_complete:
+        path.unlink(missing_ok=True)
+    else:
+        mark_old_disk(path, nodes)
+    if _has_suspects(state, epoch, nodes):  # another restore has intervened
+        mark_old_disk(path)
+
+
+def _has_suspects(state: HostState, epoch: int, nodes: set[int]) -> bool:
+    return read_commit_extents(state, epoch, nodes).has_suspects()

@@ -26,7 +26,7 @@ from lighttime.cluster.local.mirroring import list_awaited_hosts
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
-from lighttime.cluster.remote.disk_check import check_disk, clear_old_disk_marker
+from lighttime.cluster.remote.disk_check import check_disk, update_old_disk_marker
 from lighttime.cluster.remote.messages import StoredRun
 from lighttime.cluster.remote.remote_host import probe_daemons
 from lighttime.cluster.remote.voting_host import VotingHost
@@ -190,7 +190,7 @@ class RunRegistry:
                 with host.lock:
                     if not self._closed.is_set():
                         host.restart_supervisor()
-                clear_old_disk_marker(host.state)
+                update_old_disk_marker(host.state)
                 if time.monotonic() >= peer_check_time and self._consult_peers(host):
                     peer_check_time = time.monotonic() + _PEER_CHECK_INTERVAL_S
             except (OSError, InputError, RunError) as error:
