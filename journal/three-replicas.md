@@ -52,4 +52,21 @@ No survivor has witnessed those commits.
 
 ## Measurements
 
-MEASUREMENTS
+`benchmarks/submission_latency.py`, 200 B submissions, three daemons on one 32-core VM with a load of 130 to 240. The tails are mostly that load.
+
+| `--mirror-faults`: 2,000 each, in four alternating rounds, not compiled | p50 | p99 | Maximum |
+|---|---|---|---|
+| Healthy | 6.2 ms | 53 ms | 206 ms |
+| 200 ms per sync | 8.4 ms | 49 ms | 118 ms |
+| Full | 7.0 ms | 57 ms | 142 ms |
+| Paused | 8.2 ms | 38 ms | 66 ms |
+
+| `--mirror`: 800 each, alternating, compiled | p50 | p99 |
+|---|---|---|
+| One mirror (224d6545) | 5.8, 5.9, 4.8 ms | 35, 61, 24 ms |
+| The faster of two | 4.0, 4.8, 3.9 ms | 20, 25, 15 ms |
+
+A third replica costs each node two threads, one of which wakes four times a second, and a second session process on another host. That was not measured at 1,000 nodes.
+
+A real full disk showed what the mocks had not: the nodes kept committing, but the end of the run waited 60 s for each control file on that host. A host with neither nodes
+nor a sole mirror now fails those writes at once, and the launcher continues without it.

@@ -5,8 +5,8 @@ import pytest
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.sync.frame_message import OutboundMessage
 from lighttime.plan.constants import BULK, HOUR
-from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.range_vectors import create_range
+from lighttime.protocol.ltp.messages import Batch
 from tests.support.local_nodes import start_local_nodes
 from tests.support.scenarios import both_ways, make_run_config
 

@@ -20,8 +20,8 @@ from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.rounds import Round
 from lighttime.emulator.sync.table import SyncTable
 from lighttime.plan.constants import BULK, NEVER, SECOND
-from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.range_vectors import create_range
+from lighttime.protocol.ltp.messages import Batch
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER, HEADER_SIZE
 from tests.support.scenarios import both_ways, make_run_config

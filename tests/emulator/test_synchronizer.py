@@ -17,8 +17,8 @@ from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.sync.table import HAS_INPUT, IS_CLOSING
 from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.plan.constants import BULK, CONTROL, SECOND
-from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.range_vectors import create_range
+from lighttime.protocol.ltp.messages import Batch
 from tests.support.local_nodes import run_until_output, start_local_nodes
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 

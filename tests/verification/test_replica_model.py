@@ -87,7 +87,11 @@ SCHEDULES = {
     "disk check": (TWO_NODES, RESTART_WITHOUT_MIRROR),
     "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
     "synced version": (TWO_HOSTS, RESTORE_WITHOUT_MIRROR),
-    "read quorum of an epoch": (TWO_NODES, SECOND_RESTORE),
+    "read quorum of an epoch": (
+        TWO_NODES,
+        "run; back_up a; crash a +0; erase_mirrors b x +0; pause a Read; restore a +0; "
+        "resume run abc; unpause",
+    ),
     "read quorum of a node": (
         THREE_HOSTS,
         "run; partition b; back_up a; restore_stores a +0; erase_mirrors c +0; heal",
