@@ -225,6 +225,10 @@ class Failover:
         names = {state.name, *detector.list_supporters(state.layout, min_time)}
         return self._lease_time > min_time or EpochRecord(state.layout).has_majority(names)
 
+    def list_suspected_hosts(self) -> frozenset[str]:
+        """Return the names of the members whose silence will probably last until the timeout."""
+        return self._detector.list_silent_hosts(_LEASE_SHARE) if self._detector else frozenset()
+
     def _watch_hosts(self) -> None:
         while not self._closed.is_set():
             with contextlib.suppress(OSError, InputError):  # the site's owner reports these
@@ -286,7 +290,7 @@ class Failover:
         names += [state.name] if self._site.run_directory else []
         if state.name not in names or detector.is_other_proposing():
             return []
-        delay = _RANK_DELAY * (1 + names.index(state.name)) * detector.interval_s
+        delay = (1 + _RANK_DELAY * names.index(state.name)) * detector.interval_s
         return hosts if now >= self._due_time + delay else []
 
     def _start_attempt(

@@ -109,8 +109,8 @@ class FailureDetector:
             if (heartbeat := peer.heartbeat) and name not in silent_names
         }
 
-    def list_silent_hosts(self) -> frozenset[str]:
-        min_time = self.observed_time - self.timeout_s
+    def list_silent_hosts(self, timeout_share: float = 1.0) -> frozenset[str]:
+        min_time = self.observed_time - timeout_share * self.timeout_s
         return frozenset(name for name, peer in self._peers.items() if peer.answer_time < min_time)
 
     def list_steady_hosts(self) -> frozenset[str]:

@@ -103,10 +103,10 @@ class DaemonClient:
     @contextmanager
     def _use_connection(self) -> Iterator[BlockingConnection]:
         try:
-            if self._connection is None:
+            if self._connection is None and not self._is_aborted:
                 address = (self.entry.address, self.entry.port)
                 self._connection = open_connection(address, self._key, self.connect_timeout)
-            if self._is_aborted:
+            if self._is_aborted or self._connection is None:
                 raise ConnectionAbortedError("the request was aborted")
             yield self._connection
         except BaseException as error:

@@ -28,7 +28,7 @@ from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
 from lighttime.cluster.remote.disk_check import check_disk, clear_old_disk_marker
 from lighttime.cluster.remote.messages import StoredRun
-from lighttime.cluster.remote.remote_host import probe_daemons
+from lighttime.cluster.remote.remote_host import RemoteHost, probe_daemons
 from lighttime.cluster.remote.voting_host import VotingHost
 from lighttime.migrations.host_files import migrate_stop_file
 from lighttime.migrations.unagreed_epochs import is_unagreed
@@ -191,7 +191,7 @@ class RunRegistry:
                     if not self._closed.is_set():
                         host.restart_supervisor()
                 clear_old_disk_marker(host.state)
-                if time.monotonic() >= peer_check_time and self._consult_peers(host):
+                if time.monotonic() >= peer_check_time and self._consult_peers(host, failover):
                     peer_check_time = time.monotonic() + _PEER_CHECK_INTERVAL_S
             except (OSError, InputError, RunError) as error:
                 _logger.warning("run %s: %s", run_id, error)
@@ -201,6 +201,7 @@ class RunRegistry:
                     raise
             self._closed.wait(_SUPERVISOR_CHECK_INTERVAL_S)
         failover.close()
+        self._hosts[run_id].keep_spare_supervisor(False)
         _logger.info("run %s: no longer active", run_id)
 
     def _is_serving(self, host: VotingHost, failover: Failover) -> bool:
@@ -311,7 +312,7 @@ class RunRegistry:
             )
             host.missing_voters = missing_voters
 
-    def _consult_peers(self, host: VotingHost) -> bool:
+    def _consult_peers(self, host: VotingHost, failover: Failover) -> bool:
         """Learn from the other hosts what a launcher, which may be dead, would say.
 
         Return False while this host's nodes still lack a paced run's wall clock.
@@ -327,7 +328,14 @@ class RunRegistry:
             with self._open_voters(host, assignment) as voters:
                 return voters.agree_on_start()
 
-        with contextlib.closing(Deployment.connect(layout, self.key)) as deployment:
+        # A request to a lost host would delay the next epoch until its timeout.
+        suspected_names = failover.list_suspected_hosts() & {entry.name for entry in layout.hosts}
+        host.keep_spare_supervisor(bool(suspected_names))
+        daemons = [RemoteHost(entry, self.key, layout.run_id) for entry in layout.hosts]
+        for daemon in daemons:
+            if daemon.entry.name in suspected_names:
+                daemon.abort_requests()
+        with contextlib.closing(Deployment(layout, daemons)) as deployment:
             statuses = deployment.poll_hosts()
             if describe_takeover(layout, statuses):
                 self._leave_epoch(host, assignment)

@@ -15,6 +15,7 @@ from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
+from lighttime.cluster.local.subprocesses import discard_unused_supervisor, spawn_supervisor
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment, Layout
 
@@ -103,6 +104,15 @@ class VotingHost(LocalHost):
             if installed is None or installed.layout.epoch <= epoch:
                 self.standby_path.unlink(missing_ok=True)
             self.kill_nodes(epoch)
+
+    def keep_spare_supervisor(self, is_needed: bool) -> None:
+        """A supervisor takes seconds to import its modules, which it can do before a failover."""
+        with self.lock:
+            if is_needed:
+                self._spare_supervisor = self._spare_supervisor or spawn_supervisor()
+            else:
+                discard_unused_supervisor(self._spare_supervisor)
+                self._spare_supervisor = None
 
     def revoke_confirmation(self) -> None:
         self._confirmed_record = None
