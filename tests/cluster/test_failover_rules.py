@@ -121,6 +121,10 @@ def test_a_node_that_moves_home_reads_its_previous_store():
     planned = plan_shared_epoch(layout, list_hosts("bca"), [*inventories, HostInventory()], 0)
     assert list(map(planned.get_host_name, planned.node_hosts)) == ["a", "b"]
     assert 0 in list_demoted_nodes(planned, 1)
+    # The node's watermark, which stays on host c, may be why the epoch has failed or not started.
+    arguments = list_hosts("bca"), [*inventories, HostInventory()], 0
+    assert plan_shared_epoch(layout, *arguments, has_failed=True).node_hosts == [1, 0]
+    assert plan_shared_epoch(replace(layout, epoch=1), *arguments).node_hosts == [1, 0]
 
 
 def test_a_pause_of_the_observer_is_not_the_silence_of_other_hosts(monkeypatch):

@@ -105,7 +105,7 @@ class EpochProposal:
                 needs_force or epochs.lacks_current_replica(layout, inventories, epoch)
             )
             return shares.plan_shared_epoch(
-                layout, self._hosts, inventories, epoch, is_forced=is_forced
+                layout, self._hosts, inventories, epoch, is_forced=is_forced, has_failed=has_failed
             )
 
         yield

@@ -45,6 +45,7 @@ class EpochProposal(abc.ABC):
         self._layout, self._deployment = layout, deployment
         self._voters, self._survey = voters, survey
         self._hosts = deployment.layout.hosts
+        self._has_failed = False
 
     @abc.abstractmethod
     def _deactivate_host(self, host: Host) -> None:
@@ -63,7 +64,12 @@ class EpochProposal(abc.ABC):
         self, inventories: list[HostInventory], required_epoch: int, *, is_forced: bool
     ) -> Layout:
         return plan_shared_epoch(
-            self._layout, self._hosts, inventories, required_epoch, is_forced=is_forced
+            self._layout,
+            self._hosts,
+            inventories,
+            required_epoch,
+            is_forced=is_forced,
+            has_failed=self._has_failed,
         )
 
     def choose_epoch(self, *, force: bool = False, has_failed: bool = False) -> Layout | None:
@@ -72,7 +78,7 @@ class EpochProposal(abc.ABC):
         Without a majority it is only announced, so the caller must have checked that it may be.
         Raise InputError if the hosts lack a current replica, unless `force` is set.
         """
-        voters, survey = self._voters, self._survey
+        voters, survey, self._has_failed = self._voters, self._survey, has_failed
         needs_force = has_failed or (survey is not None and not survey.has_majority())
         next_layout = self._plan_next_epoch(force and self._layout.speed is not None, needs_force)
         if voters and survey:

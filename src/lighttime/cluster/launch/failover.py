@@ -124,7 +124,10 @@ class _Attempt:
         lost_names = {host.name for host in layout.lost_hosts}
         kept_hosts = [host for host in hosts if host.name not in lost_names]
         usable_hosts = list(kept_hosts)
-        if hosts != kept_hosts and not self._daemons[hosts[0].name].get_status().is_stopping:
+        # A paced node moves home only from an epoch that has started.
+        is_starting = layout.has_voters() and not survey.record.has_started
+        may_add_hosts = hosts != kept_hosts and not (is_starting and kept_hosts == layout.hosts)
+        if may_add_hosts and not self._daemons[hosts[0].name].get_status().is_stopping:
             for host in hosts[len(kept_hosts) :]:
                 if self._daemons[host.name].can_rejoin(usable_hosts):
                     usable_hosts.append(host)

@@ -28,10 +28,13 @@ def plan_shared_epoch(
     required_epoch: int,
     *,
     is_forced: bool = False,
+    has_failed: bool = False,
 ) -> Layout:
     """Return the result of `plan_epoch`, with each node on its home host if `hosts` has that.
 
     The nodes of a run that fits one host stay where they are, since a move would gain nothing.
+    So do nodes with stores, unless the last epoch has started and not failed: a node's watermark
+    may show a rollback, and stays on its host.
     """
     planned = plan_epoch(layout, hosts, inventories, required_epoch, is_forced=is_forced)
     if not can_move_nodes(layout):
@@ -43,7 +46,8 @@ def plan_shared_epoch(
         for node, home in enumerate(homes)
         if home in worker_names and home != planned.get_host_name(planned.node_hosts[node])
     }
-    if moves and len(set(homes)) > 1 and not planned.is_forced:
+    is_verified = required_epoch == NO_EPOCH or (required_epoch == layout.epoch and not has_failed)
+    if moves and len(set(homes)) > 1 and is_verified and not planned.is_forced:
         members = {host.name: host for host in (*layout.hosts, *hosts)}
         indexes = {name: index for index, name in enumerate(members)}
         node_hosts = [
