@@ -197,9 +197,17 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
     elif not _has_sufficient_disks(simulation, machines, bool(directory and directory.is_deployed)):
         outcome = "insufficient disks"
     if outcome == "recovered":
-        if not _resume_run(simulation, "resume", names):
+        unmarked = [machine for machine in machines if not machine.disk.has_old_disk_marker]
+        if _resume_run(simulation, "resume", names):
+            return outcome
+        # Only a node that saw one of two mirrors sync a frame can tell its restore from a lag.
+        if not any(
+            machine.disk.has_old_disk_marker and oracle.has_lost_operations(machine)
+            for machine in unmarked
+        ) or _has_sufficient_disks(simulation, machines, is_deployed=False):
             raise ViolationError("stall: the run has a majority and sufficient disks")
-    elif directory or any(machine.disk.layout for machine in machines):
+        outcome = "insufficient disks"
+    if directory or any(machine.disk.layout for machine in machines):
         # The first one has no effect on a rollback that no node has reported yet.
         has_continued = any(_resume_run(simulation, "force", names) for _ in range(2))
         # The operator must choose between diverged replicas, by omitting a host.

@@ -127,6 +127,11 @@ class Oracle:
                 if self._restored_voters[operation] == {machine}:
                     self._detectors[operation].add(machine)
 
+    def has_lost_operations(self, machine: Machine) -> bool:
+        """Return whether an old copy has replaced a disk of `machine` that had an operation."""
+        items = self._restored_voters.items()
+        return any(isinstance(fact, Operation) and machine in voters for fact, voters in items)
+
     def record_version(self, machine: Machine, node: int, is_mirror: bool) -> None:
         """`machine` keeps the version of a replica in shared memory."""
         replica = machine.disk.get_replicas(is_mirror)[node]
