@@ -4,3 +4,14 @@
 loses its unsynced writes with its power, when a disk is destroyed, and when a second machine fails during the first failover?
 
 **Method.** `verification/machine_failover.py` on five hosts of two cores, the fewest that survive two losses, and a sixth for the clients.
+
+**Result** (043f5b58, one run, seed 41, no launcher, `failover_timeout` 10 s). All promises held for 20,417 submissions.
+
+| Second | Fault | Clients are served again |
+|---|---|---|
+| 8 | host1 is destroyed | |
+| 19.5 | host2 loses power during that failover, and its daemon is back at 62 | At 76, 14 s after host2 |
+| 100 | host0, with three of the seven nodes, loses power | After 18.9 s; the other nodes pause for 7.5 s |
+
+Epoch 1 still had host2, and no later one began without it. We take it that a node's store and one mirror were on the two lost hosts,
+which leaves no read quorum; the logs were not checked for that. Partitions and unpaced runs were not tested on these machines.

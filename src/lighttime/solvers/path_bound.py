@@ -51,6 +51,10 @@ _MAX_MINOR_SHARE: Final = 0.02  # of the largest flow's bytes
 _MAX_VERTEX_COUNT: Final = 10_000
 _MAX_DEMAND_COUNT: Final = 200_000
 _MAX_GRID_COUNT: Final = 400
+# A greater gap between the flow and its bound causes further rounds, for all demands at once.
+_MAX_UNREFINED_GAP: Final = 0.01
+_MAX_REFINEMENT_COUNT: Final = 3
+_MAX_REFINED_DEMAND_COUNT: Final = 1000
 _MAX_ROW_COUNT: Final = 400_000_000  # about 5 s of CPU time; see journal/test-stability.md
 # Breaks ties between paths. A byte is still worth at least 1 on the longest path.
 _HOP_COST: Final = 1e-12
@@ -111,7 +115,15 @@ class PathProgram:
             load * self._sizes.astype(np.float64),
             np.full(len(self._sizes), 1 + _HOP_COST * len(graph.vertices.keys)),
         )
-        return solver.solve_flow(max_row_count)
+        flow = solver.solve_flow(max_row_count)
+        may_refine = len(self._sizes) <= _MAX_REFINED_DEMAND_COUNT and not np.any(arc_costs)
+        for _ in range(_MAX_REFINEMENT_COUNT * may_refine):
+            is_close = flow.sizes.sum() >= (1 - _MAX_UNREFINED_GAP) * flow.upper_bound
+            if is_close or solver.row_count > max_row_count:
+                break
+            solver.group_count = 1  # a large demand needs a path for each of its small arcs
+            flow = min(flow, solver.solve_flow(max_row_count), key=lambda item: item.upper_bound)
+        return flow
 
     @property
     def graph(self) -> TimeExpandedGraph:

@@ -22,7 +22,6 @@ from lighttime.solvers.path_kernels import find_cheapest_paths, improve_path_siz
 _MAX_ROUND_COUNT: Final = 800
 # A round adds paths for one of this many groups of demands.
 _GROUP_COUNT: Final = 8
-_MIN_GROUPED_COUNT: Final = 64  # fewer demands each need a path per round to fill all their arcs
 _SWEEPS_PER_ROUND: Final = 2
 _ROUNDS_PER_CHECK: Final = 16
 # The price increase, in one round, of a row that is loaded to twice its capacity.
@@ -152,10 +151,9 @@ class PathFlowSolver:
         self._demands = np.array([demands.origin, first_sinks, demands.deadline, demand_rows])
 
         self._capacity = np.append(graph.capacity, demand_sizes).astype(np.float64)
-        # A large demand overloads each of its small arcs by about that arc's capacity.
-        arc_capacities = self._capacity[: self._arc_count][graph.window != STORAGE_ARC]
-        min_capacity = min(sizes.mean() for sizes in (demand_sizes, arc_capacities) if len(sizes))
-        self._penalties = 1 / self._capacity.clip(min=min_capacity)
+        self._penalties = 1 / self._capacity.clip(min=demand_sizes.sum() / len(demand_sizes))
+        self.group_count = _GROUP_COUNT
+        self.row_count = 0
         self._prices = np.zeros_like(self._capacity)
         self._excess = -self._capacity
         self._new_rows = np.empty(_MAX_NEW_ROW_COUNT, dtype=np.int64)
@@ -177,18 +175,17 @@ class PathFlowSolver:
     def solve_flow(self, max_row_count: float, max_gap: float = _MAX_RELATIVE_GAP) -> PathFlow:
         """Iterate until the value is within the fraction `max_gap` of the upper bound.
 
-        Stop early once the paths' rows, summed over the rounds, exceed `max_row_count`.
+        Stop early once the paths' rows, summed over all calls' rounds, exceed `max_row_count`.
         """
-        row_count = 0
         dual = self._compute_dual()
         load_limit = self._compute_load_limit(*dual[1:])
         for _ in range(_MAX_ROUND_COUNT // _ROUNDS_PER_CHECK):
-            row_count += self._run_rounds()
+            self.row_count += self._run_rounds()
             new_dual = self._compute_dual()
             dual = min(dual, new_dual, key=itemgetter(0))
             load_limit = min(load_limit, self._compute_load_limit(*new_dual[1:]), key=itemgetter(0))
             is_optimal = self._compute_feasible_value() >= (1 - max_gap) * dual[0]
-            if is_optimal or row_count > max_row_count:
+            if is_optimal or self.row_count > max_row_count:
                 break
         return PathFlow(
             self._rows[self._offsets[:-1]] - self._arc_count,
@@ -202,9 +199,8 @@ class PathFlowSolver:
     def _run_rounds(self) -> int:
         """Run `_ROUNDS_PER_CHECK` rounds, and return the paths' rows, summed over them."""
         row_count = 0
-        group_count = _GROUP_COUNT if len(self._demand_values) >= _MIN_GROUPED_COUNT else 1
         for index in range(1, _ROUNDS_PER_CHECK + 1):
-            self._replace_unused_paths(slice(index % group_count, None, group_count))
+            self._replace_unused_paths(slice(index % self.group_count, None, self.group_count))
             paths = (self._offsets, self._rows, self._values, self._sizes)
             improve_path_sizes(
                 *paths, self._penalties, self._prices, self._excess, _SWEEPS_PER_ROUND

@@ -17,6 +17,7 @@ from lighttime.ledger.schema import (
 from lighttime.plan.constants import (
     BULK,
     CONTROL,
+    EXPEDITED,
     MAX_SHORT_DELAY,
     MILLISECOND,
     MINUTE,
@@ -49,6 +50,7 @@ from lighttime.protocol.ltp.messages import (
 from lighttime.protocol.ltp.parameters import MAX_REPETITIONS
 from lighttime.protocol.ltp.retry import Request
 from lighttime.protocol.ltp.send_queue import DataSender
+from lighttime.protocol.ltp.session_map import SessionMap
 from lighttime.protocol.range_vectors import (
     NO_RANGES,
     count_members,
@@ -65,6 +67,8 @@ REPETITION_TIMEOUT: Final = 20 * MINUTE
 MAX_REPEATING_SESSIONS: Final = 128
 # After every other block, and before the key of an empty queue. Each repetition adds 1.
 REPETITION_KEY: Final = 4 * NEVER - 2 - MAX_REPETITIONS
+_REPAIR_ROUND_COUNT: Final = 3  # round trips that a repair leaves before the last timely pass ends
+_MAX_REPAIR_PASS_COUNT: Final = 4  # that are examined
 
 
 def choose_first_serial(session: int) -> int:
@@ -144,7 +148,7 @@ class ExportTable:
 
     def __init__(self, hop: Hop) -> None:
         self.hop = hop
-        self.sessions: dict[int, ExportSession] = {}
+        self.sessions: SessionMap[ExportSession] = SessionMap()
         self.counts = [0, 0, 0, 0]  # by priority
         self.cancellations = CancellationTable(hop, CANCEL_BY_SENDER)
         self.buffered_session = 0  # the latest whose block uses the peer's input buffer
@@ -156,7 +160,7 @@ class ExportTable:
 
     def handle_refusal(self, refused: ExportSession) -> None:
         """Give the key of `refused` to the earlier sessions, whose reservations may exclude it."""
-        for export in self.sessions.values():
+        for export in self.sessions.list_sessions():
             if (
                 export.session < refused.session
                 and export.priority == refused.priority
@@ -166,11 +170,11 @@ class ExportTable:
                 export.set_key(refused.key)
 
     def add_session(self, export: ExportSession) -> None:
-        self.sessions[export.session] = export
+        self.sessions.add_session(export.session, export)
         self.counts[export.priority] += 1
 
     def remove_session(self, export: ExportSession) -> None:
-        del self.sessions[export.session]
+        self.sessions.remove_session(export.session)
         if self.repeating:
             self.repeating.pop(export, None)
         if self.counts[export.priority] >= self.hop.parameters.max_sessions:
@@ -239,7 +243,7 @@ class ExportSession(DataSender):
         is_buffered = red_length == self._length and self._can_buffer(red_length)
         if is_buffered and self.priority != CONTROL and red_length > parameters.segment_size:
             # A block that preempts a buffered one must not replace it in the buffer.
-            previous = self._table.sessions.get(self._table.buffered_session)
+            previous = self._table.sessions.find_session(self._table.buffered_session)
             is_buffered = previous is None or not previous._initial_count
             if is_buffered:
                 self._table.buffered_session = self.session
@@ -313,11 +317,11 @@ class ExportSession(DataSender):
         if (
             use in (USE_REPAIR, USE_CHECKPOINT_RESEND)
             and self._may_repeat()
+            and self.priority < EXPEDITED
             and not self._initial_count
             and 2 * transmission.size < self._red_length
         ):
-            # Behind a backlog, a few segments would wait for whole passes, and miss their rounds.
-            self.set_key(self.key % NEVER - NEVER)
+            self.set_key(min(self.key, self._find_repair_limit()))
         self.pending.append(transmission)
         if not self._is_scheduled:
             self._is_scheduled = True
@@ -455,6 +459,21 @@ class ExportSession(DataSender):
 
     def _may_repeat(self) -> bool:
         return self.has_long_delay and self.unit_size > 0
+
+    def _find_repair_limit(self) -> int:
+        """Return the last useful departure of a repair, or NEVER if many passes are timely.
+
+        The block's own key counts on other neighbors' passes, and leaves no time for more rounds.
+        """
+        outbound, time = self.hop.round_trip.outbound, self.hop.context.now
+        limit = NEVER
+        for _ in range(_MAX_REPAIR_PASS_COUNT + 1):
+            start, end = outbound.find_window(time)
+            latency = outbound.find_arrival(start) - start
+            if start >= NEVER or start + latency > self.expiry:
+                return limit
+            limit, time = max(1, min(end, self.expiry) - 2 * _REPAIR_ROUND_COUNT * latency), end
+        return NEVER
 
     def _repeat_last_repair(self, missing: vec[i64]) -> None:
         """Queue copies of the repair of `missing` if no other could follow it in time."""
