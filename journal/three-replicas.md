@@ -39,6 +39,8 @@ first returns, commits wait for a failover.
 | **Shared memory has each replica's last synced frame** | Chosen. A restore under a running daemon does not touch it, so each replica detects its own rollback, without a peer and however often it is restored. |
 
 A reboot loses that memory. The marker therefore stays, with one meaning: the replicas of this host that have no version in memory do not count.
+A new epoch loses that memory too. At first its nodes ignored the marker, because the change of epoch had judged it; a failover in the model then
+lost a bundle, since the marker appeared after that judgement. The daemon now lists the replicas that have caught up in the marker, which always counts.
 The targets, the 5 s wait and a restarted host's wait for all its peers are deleted. A lagging mirror is no evidence of an old disk any more; only the
 store, a sole mirror, or a mirror behind its own acknowledgement is.
 
@@ -50,4 +52,21 @@ No survivor has witnessed those commits.
 
 ## Measurements
 
-MEASUREMENTS
+`benchmarks/submission_latency.py`, 200 B submissions, three daemons on one 32-core VM with a load of 130 to 240. The tails are mostly that load.
+
+| `--mirror-faults`: 2,000 each, in four alternating rounds, not compiled | p50 | p99 | Maximum |
+|---|---|---|---|
+| Healthy | 6.2 ms | 53 ms | 206 ms |
+| 200 ms per sync | 8.4 ms | 49 ms | 118 ms |
+| Full | 7.0 ms | 57 ms | 142 ms |
+| Paused | 8.2 ms | 38 ms | 66 ms |
+
+| `--mirror`: 800 each, alternating, compiled | p50 | p99 |
+|---|---|---|
+| One mirror (224d6545) | 5.8, 5.9, 4.8 ms | 35, 61, 24 ms |
+| The faster of two | 4.0, 4.8, 3.9 ms | 20, 25, 15 ms |
+
+A third replica costs each node two threads, one of which wakes four times a second, and a second session process on another host. That was not measured at 1,000 nodes.
+
+A real full disk showed what the mocks had not: the nodes kept committing, but the end of the run waited 60 s for each control file on that host. A host with neither nodes
+nor a sole mirror now fails those writes at once, and the launcher continues without it.
