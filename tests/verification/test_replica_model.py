@@ -87,7 +87,11 @@ SCHEDULES = {
     "disk check": (TWO_NODES, RESTART_WITHOUT_MIRROR),
     "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
     "synced version": (TWO_HOSTS, RESTORE_WITHOUT_MIRROR),
-    "read quorum of an epoch": (TWO_NODES, SECOND_RESTORE),
+    "read quorum of an epoch": (
+        TWO_NODES,
+        "run; back_up a; crash a +0; erase_mirrors b x +0; pause a Read; restore a +0; "
+        "resume run abc; unpause",
+    ),
     "read quorum of a node": (
         THREE_HOSTS,
         "run; partition b; back_up a; restore_stores a +0; erase_mirrors c +0; heal",
@@ -234,6 +238,10 @@ def test_node_serves_without_one_of_its_mirrors(text):
         for action in schedule.actions:
             simulation.apply_action(action)
         assert simulation.clients.request_counts == {0: 0}, simulation.cluster.trace
+
+
+def test_restore_that_is_detected_after_an_epoch_was_planned_loses_nothing():
+    assert "limit" not in count_outcomes([draw_schedule(104244, has_failovers=True)])
 
 
 def test_shrinking_removes_the_actions_that_do_not_matter(monkeypatch):
