@@ -69,8 +69,4 @@ The model check (`verification/replica_model.py`) and independent testers found 
   skipped it, such a host came back to an ended run and polled its peers for ever; it now leaves when it finds them closed and inactive.
 - A host that was erased during a `resume` was given the served epoch again.
 
-## For failover
-
-The rules count voters, not replicas, and `plan_epoch` takes any number of holders per node. A failover is one more caller of `propose_record`.
-It still needs a third entry in `Layout.get_replica_hosts`, leases, and a counter in `EpochRecord.get_version` for changes within an
-epoch, such as a replaced mirror. An unpaced run's hosts answer as voters, but nothing asks them yet.
+[Failover](failover.md) is one more caller of `propose_record`.
