@@ -61,6 +61,8 @@ No survivor has witnessed those commits.
 | Full | 7.0 ms | 57 ms | 142 ms |
 | Paused | 8.2 ms | 38 ms | 66 ms |
 
+A compiled repeat beside a history check had medians of 2.9, 2.7, 2.9 and 4.8 ms, and p99 of 198, 319, 16 and 147 ms. Neither run shows the p99 of an idle machine.
+
 | `--mirror`: 800 each, alternating, compiled | p50 | p99 |
 |---|---|---|
 | One mirror (224d6545) | 5.8, 5.9, 4.8 ms | 35, 61, 24 ms |
