@@ -23,6 +23,7 @@ from tests.support.commands import capture_command
 from tests.support.whatif import DAY_ONE, OPTIONS, build_rover_scenario, compare_inline, make_pass
 
 NODE_NAMES = ("dss14", "dss43", "earth")
+SPARE_PASS = {"link": "rover<->dss14", "start": "5 h"}
 
 
 @pytest.fixture(scope="module")
@@ -30,10 +31,20 @@ def result(tmp_path_factory):
     return compare_inline(build_rover_scenario(), OPTIONS, tmp_path_factory.mktemp("whatif"))
 
 
-def test_equal_options_tie_and_a_dropped_product_is_a_cost(result):
+def test_equal_options_tie(tmp_path):
+    options = [{"name": "as-planned"}, {"name": "spare", "cancel": [SPARE_PASS]}]
+    result = compare_inline(build_rover_scenario(), options, tmp_path)
+    assert [(option.rank, option.decided_by) for option in result.options] == [(1, None)] * 2
+    assert len({sample.digest for option in result.options for sample in option.samples}) > 5
+
+
+def test_late_and_dropped_products_are_a_cost(result):
     options = {option.name: option for option in result.options}
-    assert options["borrow"].rank == options["as-planned"].rank == 1
-    assert 1 < options["failed"].rank < options["drop"].rank
+    # Both miss nothing, but with two stations one more image waits for the third pass.
+    assert options["borrow"].cost_difference.mean == 0 and options["as-planned"].rank == 1
+    latencies = [options[name].compute_mean("mean_latency_s") for name in ("borrow", "as-planned")]
+    assert options["borrow"].rank == 1 + (0.95 * latencies[0] > latencies[1])
+    assert options["borrow"].rank < options["failed"].rank < options["drop"].rank
     assert options["failed"].missed_count_difference.mean == 2
     difference = options["failed"].cost_difference
     assert difference.higher_count == 5 and difference.low < difference.mean < difference.high
