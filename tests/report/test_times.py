@@ -132,11 +132,13 @@ def test_projection_in_the_past_is_omitted(listed_run, arrival, expected):
     assert ("projected delivery" in _describe_copy_record(listed_run, record, 0, 0)) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/storage-chart-omits-unrouted-submissions.md")
 def test_storage_of_a_source_counts_from_the_submission(tmp_path):
-    run_config = make_run_config(both_ways("a", "b", 3000, 9000), [make_flow("a", "b")])
+    flow = make_flow("a", "b", size=1000, count=3, interval=100)
+    run_config = make_run_config(both_ways("a", "b", 3000, 9000), [flow])
     run = create_run(tmp_path, run_config)
-    assert run.find_peak_storage(0, np.array([10, 20]) * SECOND).item() > 0
+    assert run.read_records(schema.ACCEPT, 0).time.max() > 300 * SECOND
+    peaks = run.find_peak_storage(0, np.array([10, 20, 150, 250, 2999, 4000, 5000]) * SECOND)
+    assert peaks.tolist() == [1256 * count for count in (1, 2, 3, 3, 3, 0)]
 
 
 def test_live_run_projects_the_arrival(tmp_path, capsys):

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from lighttime.plan.constants import SECOND
-from lighttime.plan.name_classes import compress_names
+from lighttime.plan.name_classes import compress_names, group_names
 from lighttime.replay.bracket import Bracket
 from lighttime.replay.outcome import ClassOutcome, Outcome
 from lighttime.replay.ranking import Comparison
@@ -114,6 +114,13 @@ def test_bracket_finds_every_threshold_without_exceeding_its_stride(count):
             bracket.results |= {step: step >= threshold for step in steps}
         assert (bracket.lower_step, bracket.upper_step) == (threshold - 1, threshold)
         assert max(bracket.results) <= max(6, threshold + 3)
+
+
+def test_class_does_not_capture_unrelated_names():
+    groups = group_names(["M2020", "MRO", "DSS-14", "DSS-43"])
+    assert groups == {"M2020": ["M2020"], "MRO": ["MRO"], "DSS-*": ["DSS-14", "DSS-43"]}
+    names = [f"rover{index}" for index in range(100)]
+    assert list(group_names([*names, "rover-hub"])) == ["rover*", "rover-hub"]
 
 
 def test_pattern_is_used_only_if_every_name_that_it_matches_agrees():

@@ -14,6 +14,7 @@ from lighttime.analysis.formatting import format_interval, format_time
 from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
 from lighttime.ledger.reader import Ledger
+from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, IntArray, Plan
@@ -23,6 +24,7 @@ from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 
 _NODE_BATCH_SIZE: Final = 64  # Polars starts a thread for each file of a query
+_MAX_STEP_COUNT: Final = 32  # in which the submissions of one ACCEPT record fill the storage
 
 
 def convert_frame(frame: pl.DataFrame) -> Table:
@@ -174,10 +176,48 @@ class RecordedRun:
                 last_time, last_usage = times[-1], usage[-1]
                 yield times, usage
 
+    def _list_unrecorded_changes(self, node: int) -> tuple[IntArray, IntArray]:
+        """Return the sorted times and sizes by which the accepted bytes without a record change.
+
+        A source charges a submission at its creation, and records it when it routes it. The
+        acceptance of a retried one has no known time. A restart repeats the records that it lost.
+        """
+        flows = self.plan.flows
+        streams = [
+            index for index, flow in enumerate(flows) if flow.source.node == node and not flow.retry
+        ]
+        is_deferred = pl.col("stream").is_in(streams) & (pl.col("created") < pl.col("time"))
+        scan = self.ledger.scan_records(schema.ACCEPT, [node]).filter(is_deferred)
+        names = "time", "count", "size", "created", "interval"
+        records = convert_frame(self.collect_frame(scan.select(names)))
+        step_counts = records.count.clip(max=_MAX_STEP_COUNT)
+        rows, steps = expand_counts(step_counts)
+        records, step_counts = records[rows], step_counts[rows]
+        first, end = (records.count * index // step_counts for index in (steps, steps + 1))
+        sizes = (end - first) * (records.size + BUNDLE_STORAGE_OVERHEAD)
+        restarts = np.append(0, self.read_records(schema.RESTART, node).time)
+        earliest = restarts[restarts.searchsorted(records.time, "right") - 1]
+        starts = (records.created + (end - 1) * records.interval).clip(earliest, records.time)
+        times = np.append(starts, records.time)
+        order = times.argsort(kind="stable")
+        return times[order], np.append(sizes, -sizes)[order]
+
+    def _read_total_storage(self, node: int) -> Iterator[tuple[IntArray, IntArray]]:
+        """Yield the parts of `_read_storage`, including the submissions that are not routed yet."""
+        change_times, changes = self._list_unrecorded_changes(node)
+        sums, start, last_usage = np.append(0, changes.cumsum()), 0, 0
+        for times, usage in self._read_storage(node):
+            end = int(change_times.searchsorted(times[-1], "right"))
+            rows = times.searchsorted(change_times[start:end])
+            times = np.insert(times, rows, change_times[start:end])
+            usage = np.insert(usage, rows, np.append(last_usage, usage)[rows])
+            start, last_usage = end, usage[-1]
+            yield times, usage + sums[change_times.searchsorted(times, "right")]
+
     def find_peak_storage(self, node: int, edges: IntArray) -> IntArray:
         """Return the peak storage use of `node` between each two consecutive times in `edges`."""
         edge_usages, peaks = np.zeros((2, len(edges) + 1), np.int64)
-        for times, usage in self._read_storage(node):
+        for times, usage in self._read_total_storage(node):
             rows = times.searchsorted(edges)
             edge_usages[1:][rows > 0] = usage[rows[rows > 0] - 1]
             np.maximum.at(

@@ -10,11 +10,22 @@ MAX_CLASS_COUNT: Final = 32
 
 
 def classify_names(names: Iterable[str]) -> dict[str, str]:
-    """Return the pattern of each name. Beyond `MAX_CLASS_COUNT` patterns, all names share `*`."""
+    """Return the pattern of each name. Beyond `MAX_CLASS_COUNT` patterns, all names share `*`.
+
+    Within that limit, a name keeps its numbers if its pattern would match another class, as `M*`
+    of `M2020` would match `MRO`.
+    """
     patterns = {name: re.sub(r"\d+", WILDCARD, name) for name in names}
-    if len(set(patterns.values())) > MAX_CLASS_COUNT:
+    classes = set(patterns.values())
+    if len(classes) > MAX_CLASS_COUNT:
         return dict.fromkeys(patterns, WILDCARD)
-    return patterns
+    ambiguous = {
+        pattern
+        for pattern in classes
+        if any(matches_pattern(pattern, other) for other in classes - {pattern})
+    }
+    exact = {name: name if pattern in ambiguous else pattern for name, pattern in patterns.items()}
+    return exact if len(set(exact.values())) <= MAX_CLASS_COUNT else patterns
 
 
 def group_names(names: Collection[str]) -> dict[str, list[str]]:

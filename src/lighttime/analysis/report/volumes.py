@@ -148,10 +148,10 @@ def _build_storage_chart(
         data.append(_build_line(label, x, usage, RED if node in full_nodes else color))
         if node in full_nodes:
             data[-1] |= {"fill": "tozeroy", "fillcolor": f"{RED}22", "zorder": 1}
-    caption = "A source without an open contact can route, and so count, its submissions later."
+    caption = ""
     if len(data) < len(nodes):
-        caption += (
-            f" Showing the {len(data)} fullest of {len(nodes):,} nodes; the node table has all."
+        caption = (
+            f"Showing the {len(data)} fullest of {len(nodes):,} nodes; the node table has all."
         )
     if not summaries[nodes[0]].storage_bytes:
         return _build_time_chart("Storage without a budget", data, scale, SIZE_AXIS, caption)
@@ -159,7 +159,7 @@ def _build_storage_chart(
     if max(data[0]["y"]) >= _MIN_FULL_SCALE_PERCENT:
         data.append(_build_limit("budget", x, 100, RED))
     else:
-        caption += " The budget, 100%, is above the end of the axis."
+        caption = f"{caption} The budget, 100%, is above the end of the axis.".lstrip()
     return _build_time_chart("Storage against budget", data, scale, yaxis, caption)
 
 
