@@ -129,6 +129,19 @@ def test_next_contact_follows_the_outage_that_cost_the_example(tmp_path):
     assert "The hop is next usable at T+0:08:30; flow1:0 lives until T+0:04:20." in evidence
 
 
+@pytest.mark.parametrize(
+    ("pass_count", "expected"),
+    [(3, "The hop is next usable at T+0:15:00;"), (2, "No later contact on this hop took place.")],
+)
+def test_lost_pass_is_not_the_next_usable_one(tmp_path, pass_count, expected):
+    starts = (100, 500, 900)[:pass_count]
+    contacts = [row for start in starts for row in both_ways("a", "b", start, start + 100)]
+    faults = [make_fault("a", "b", start, start + 100) for start in (100, 500)]
+    flows = [make_flow("a", "b", start=50, lifetime=200)]
+    run = create_network_run(tmp_path, contacts, flows, faults=faults)
+    assert expected in " ".join(find_only_cause(run).evidence)
+
+
 def test_cause_that_shares_its_gain_states_the_totals_of_its_replay(tmp_path):
     """With enough storage, either relay can carry 500 kB of the 800 kB."""
     contacts = both_ways("a", "r", 100, 152, 80_000) + both_ways("a", "s", 100, 152, 80_000)

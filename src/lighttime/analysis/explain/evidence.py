@@ -195,15 +195,19 @@ def _describe_outages(run: FinishedRun, undos: Sequence[Undo]) -> Iterator[str]:
 def _describe_next_contact(
     classifier: FailureClassifier, undos: Sequence[Undo], bundle: MissedBundle
 ) -> Iterator[str]:
-    """State the hop's next pass, if the last outage before `bundle` was due ended a pass."""
+    """State the hop's next actual pass, if the last outage before `bundle` was due ended a pass."""
     due_time = classifier.get_due_time(bundle)
     if not (undos := [undo for undo in undos if undo.start <= due_time]):
         return
     undo = max(undos, key=lambda undo: undo.end)
     run, hop = classifier.run, _get_hop(classifier.run, undo)
-    if not (rows := run.find_contacts(run.passes, hop, undo.end, run.plan.end)):
+    actual = run.run_config.actual
+    if not (planned_rows := run.find_contacts(run.passes, hop, undo.end, run.plan.end)):
         yield "The plan has no later contact on this hop."
-    elif (start := run.passes.start.item(rows[0])) > undo.end:
+    elif not (rows := run.find_contacts(actual, hop, undo.end, run.plan.end)):
+        yield "No later contact on this hop took place."
+    elif run.passes.start.item(planned_rows[0]) > undo.end:
+        start = actual.start.item(rows[0])
         verb = "is due by" if bundle.is_late else "lives until"
         example = f"; {format_bundle(run.plan, bundle)} {verb} {run.format_time(due_time)}"
         example *= due_time < run.plan.end and bundle.outcome != Outcome.REFUSED
