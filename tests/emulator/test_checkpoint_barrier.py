@@ -168,3 +168,23 @@ def test_host_that_has_left_the_fast_forward_lets_no_other_roll_back():
     network.run_steps(STEP_COUNT)
     assert network.hosts[0].restored is None
     assert all(host.is_running() for host in network.hosts[1:])
+
+
+def test_period_doubles_after_a_rollback_so_that_frequent_failures_permit_progress(monkeypatch):
+    def list_checkpoint_times(duration_s):
+        """Return the wall times, in steps of 0.25 s, at which host 0 writes checkpoints."""
+        times = []
+        for step in range(4 * duration_s):
+            clock.now += 0.25
+            count = len(network.hosts[0].files)
+            network.run_steps(STEP_COUNT // 3)
+            times += [0.25 * step] * (len(network.hosts[0].files) - count)
+        return times
+
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(barrier, "time", clock)
+    monkeypatch.delenv(PERIOD_VARIABLE)
+    network = Network(0)
+    assert list_checkpoint_times(6) == [5]
+    network.restart_host(0)
+    assert list_checkpoint_times(14) == [0.25, 0.5, 1, 2, 4, 8, 13]

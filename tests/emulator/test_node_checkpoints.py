@@ -3,13 +3,14 @@
 import errno
 import os
 import shutil
-from contextlib import closing
+from contextlib import closing, nullcontext
 from dataclasses import replace
 
 import pytest
 
 from lighttime.emulator.checkpoints.barrier import RollbackRequiredError
 from lighttime.emulator.checkpoints.config import StateCodec
+from lighttime.emulator.checkpoints.discarded_rows import LedgerMismatchError
 from lighttime.emulator.checkpoints.files import (
     REJECTED_NAME,
     CheckpointId,
@@ -139,3 +140,21 @@ def test_no_checkpoint_refers_to_a_store_that_has_replaced_the_open_one(source):
     with pytest.raises(OutdatedStoreError):
         source.write_checkpoint(1)
     assert not list_checkpoints(source.directory)
+
+
+@pytest.mark.parametrize("has_diverged", [False, True])
+def test_restored_node_must_repeat_the_discarded_ledger_rows(source, has_diverged):
+    source.write_checkpoint(1)
+    source.write_checkpoint(2)
+    source.sync.node.committer.store.close()
+    source.select_checkpoint(1)
+    source.checkpoints = NodeCheckpoints(source.context)
+    source.sync = source.checkpoints.restore_node()
+    with closing(source.sync.node.committer.store):
+        source.checkpoints.verify_ledger()  # it has none of those rows yet
+        if has_diverged:
+            source.sync.node.context.ledger.record_commit(0)
+        with pytest.raises(LedgerMismatchError) if has_diverged else nullcontext():
+            source.write_checkpoint(2)
+    assert (source.directory / "2-7").exists() != has_diverged
+    assert list_checkpoints(source.directory.with_name(REJECTED_NAME)) == [(1, 7)] * has_diverged

@@ -66,12 +66,14 @@ def read_segment_rows(segment: Segment) -> Iterator[bytes]:
         yield zstandard.decompress(part) if is_compressed else part
 
 
-def read_ledger_chunks(directory: Path) -> Iterator[bytes]:
-    """Yield all ledger rows of the closed store in `directory`, in chunks of whole commits."""
+def read_ledger_chunks(directory: Path, offset: int = 0) -> Iterator[bytes]:
+    """Yield an idle store's ledger rows from archive `offset` on, in chunks of whole commits."""
     try:
         _, segment = read_active_segment(directory / CURRENT_NAME)
+        if offset > segment.header.archive_size:
+            raise CorruptStoreError(f"its archive ends before offset {offset}")
         with (directory / CURRENT_NAME / ARCHIVE_NAME).open("rb") as archive:
-            chunks = read_compressed_chunks(archive.fileno(), segment.header.archive_size)
+            chunks = read_compressed_chunks(archive.fileno(), segment.header.archive_size, offset)
             yield from filter(None, decompress_chunks(chunks))
     except CorruptStoreError as error:
         raise CorruptStoreError(f"cannot read the ledger in {directory}: {error}") from None

@@ -34,6 +34,9 @@ _HALTED: Final = 0  # its nodes have halted, and their frames have been sent
 _CYCLE_LENGTH: Final = 3
 _MAX_TIME_SHARE: Final = 0.025  # of the wall time, for which the nodes are halted
 _MIN_PERIOD_SECONDS: Final = 5.0
+# For `_MIN_PERIOD_SECONDS` after a rollback, these two apply instead, and the period doubles.
+_RECOVERY_TIME_SHARE: Final = 0.2
+_MIN_RECOVERY_PERIOD_SECONDS: Final = 0.25
 _ESTIMATED_NODE_SECONDS: Final = 0.03  # on one core; it sets the first period
 _ROLLBACK_POLL_SECONDS: Final = 0.2
 
@@ -76,7 +79,7 @@ class CheckpointBarrier:
             run_config.plan.end if run_config.speed is None else run_config.fast_forward
         )
         self._written_time = 0  # the plan time of the last checkpoint
-        self._halt_time = self._due_time = self._poll_time = 0.0
+        self._start_time = self._halt_time = self._due_time = self._poll_time = 0.0
         core_count = len(os.sched_getaffinity(0))
         self._last_duration = _ESTIMATED_NODE_SECONDS * len(schedule.nodes) / core_count
 
@@ -201,11 +204,14 @@ class CheckpointBarrier:
         """Use the shorter of the last two durations, so that one paused process delays nothing."""
         now, duration = time.monotonic(), self._last_duration
         if self.is_starting():
-            if self.progress.reached_time:  # frequent failures must not prevent all progress
-                duration = 0
+            self._start_time = now
         else:
             self._last_duration = now - self._halt_time
             is_first = self._begun_step <= 1 + _CYCLE_LENGTH
             duration = self._last_duration if is_first else min(duration, self._last_duration)
         period = max(_MIN_PERIOD_SECONDS, duration / _MAX_TIME_SHARE)
+        uptime = now - self._start_time
+        if uptime < _MIN_PERIOD_SECONDS and any(host.reached_time for host in self._list_hosts()):
+            # Failures that are more frequent than the usual period must not prevent all progress.
+            period = max(_MIN_RECOVERY_PERIOD_SECONDS, uptime, duration / _RECOVERY_TIME_SHARE)
         self._due_time = now + (read_period_variable() or period)

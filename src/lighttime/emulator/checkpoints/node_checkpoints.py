@@ -17,6 +17,7 @@ from xxhash import xxh3_64
 
 from lighttime.emulator.checkpoints.barrier import RollbackRequiredError
 from lighttime.emulator.checkpoints.config import StateCodec
+from lighttime.emulator.checkpoints.discarded_rows import DiscardedRows, LedgerMismatchError
 from lighttime.emulator.checkpoints.files import (
     HEADER,
     REJECTED_NAME,
@@ -82,11 +83,13 @@ class NodeCheckpoints:
         self._archive_hash = xxh3_64()  # of the chunks in the first `_archive_size` bytes
         self._archive_size = 0
         self._restored: CheckpointId | None = None
+        self._discarded_rows: DiscardedRows | None = None
 
     def write_checkpoint(self, sync: Synchronizer) -> None:
         """All frames must have been sent and received, and all commits must be durable."""
         if self._codec is None:
             return
+        self.verify_ledger()
         checkpoint, store = self._get_checkpoint(), sync.node.committer.store
         try:
             records = self._archive_ledger(sync.node)
@@ -135,6 +138,16 @@ class NodeCheckpoints:
             raise RollbackRequiredError(
                 f"ignoring checkpoint {checkpoint.number}: {error}"
             ) from None
+
+    def verify_ledger(self) -> None:
+        """Raise LedgerMismatchError if the restored node has not repeated its earlier rows."""
+        try:
+            if self._discarded_rows is not None:
+                self._discarded_rows.verify_store()
+        except LedgerMismatchError:
+            for checkpoint in list_checkpoints(self._directory):
+                self._reject_checkpoint(checkpoint)
+            raise
 
     @contextmanager
     def reject_on_defect(self) -> Iterator[None]:
@@ -255,6 +268,7 @@ class NodeCheckpoints:
             content = self._find_content(codec, checkpoint)
             earlier = [item for item in list_checkpoints(self._directory) if item <= checkpoint]
             delete_checkpoints(self._directory, earlier)
+            self._discarded_rows = DiscardedRows(context.store_directory, content.archive_size)
             roll_back_files(context.store_directory, content.archive_size, content.records)
             store = context.open_store()
             store.recover()
@@ -285,6 +299,8 @@ class NodeCheckpoints:
         with suppress(OSError):  # a download must not write into the open store
             shutil.copyfile(store_archive_path, self._archive_path)
         content = self._find_content(codec, checkpoint)
+        directory = self._context.store_directory
+        self._discarded_rows = DiscardedRows(directory, content.archive_size)
         with self._archive_path.open("rb", 0) as archive:
             shutil.rmtree(self._directory)  # the store's archive will have other chunks
             store.clear()
@@ -292,6 +308,8 @@ class NodeCheckpoints:
             for rows in decompress_chunks(chunks):
                 store.commit(b"", rows, snapshot=False, wait=False)
         store.commit(content.records, b"", snapshot=True, wait=True)
+        segment = read_active_segment(directory / CURRENT_NAME)[1]
+        self._discarded_rows.archive_offset = segment.header.archive_size
         self._archive_path = store_archive_path
         self._archive_hash, self._archive_size = xxh3_64(), 0
         return content
