@@ -74,8 +74,6 @@ the disk or the network.
 ## What B loses
 
 - A run with a plugin or a capture restarts from 0, and so does a run on one machine that loses a store. Before, only the affected nodes did.
-- A recomputed ledger was compared with the stored one, which checked determinism at every recovery. A rollback needs no such
-  check to be consistent; `verification.exact_recovery` still makes it.
 - The store of a fast-forward has mirrors, so it is cleared and refilled by commits. Its checkpoints then no longer match its archive,
   and a second failure in the next 5 s needs the copies, or starts from 0.
 
@@ -92,5 +90,13 @@ Both were found by reading, and `tests/emulator/test_checkpoint_barrier.py` cove
 - A host closed as soon as its own nodes had reached the plan time of a stop. A closed node with an unread passive frame can hold
   another host below that time forever, so all hosts now announce that they have caught up first.
 - A host that had left its fast-forward still offered its checkpoints, so a restarted one would have cleared its stores beside paced nodes.
+
+The first version did not compare the repeated ledger rows with the discarded ones, because a rollback is consistent without that.
+But a checkpoint that lacked some state then gave another digest and a passed audit, as a test with a modified restore shows. A node now
+keeps a digest of each discarded chunk, and compares them at its checkpoints and before it closes, so no event costs more. After a mismatch the
+run restarts from 0. The check covers only the discarded rows, so none of a destroyed disk, and a fast-forward has it only at checkpoints.
+
+The first checkpoint after a rollback was due after 5 s. With a kill every 3 s, a Halcyon week made no progress in 17 kills. The period now
+starts at 0.25 s, or five times the halt, and doubles; the same run finished after 12 rollbacks.
 
 The first restart backoff counted every death within 10 s of a start. Repeated kills of a healthy node would have raised its downtime to 20 s.

@@ -58,8 +58,8 @@ STAGES = ["closing", "closed", "stop", "fast-forward"]
 MISSING_MAJORITY_ERROR = r"has no majority.*\(its disk lacks the run\)"
 # A paced store verifies its paths; a checkpoint and a scripted crash read any store by its path.
 DETACHED_STORE_ERROR = (
-    r"^(Corrupt|Outdated)StoreError: "
-    r"(.*/nodes/{name}\b.* (was deleted or replaced while it was open|is missing)|the store ends)"
+    r"^(Corrupt|Outdated)StoreError: (the store in )?{directory}(/current/\S+)? "
+    r"(was deleted or replaced while it was open|is missing|ends at plan time \d+; expected .*)$"
 )
 MAX_FAULT_INTERVAL_S = 0.3
 CHECKPOINT_TIMEOUT_S = 2
@@ -402,7 +402,8 @@ class FaultyRun:
         with contextlib.suppress(FileNotFoundError):  # an earlier fault has removed it
             if not self.is_store_irreplaceable(node):
                 directory.rename(detached)
-                self.expect_exception(DETACHED_STORE_ERROR.format(name=re.escape(directory.name)))
+                pattern = re.escape(str(directory.resolve()))
+                self.expect_exception(DETACHED_STORE_ERROR.format(directory=pattern))
                 if self.random.random() < 0.5:
                     shutil.copytree(detached, directory)
                 shutil.rmtree(detached)

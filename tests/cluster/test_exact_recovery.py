@@ -126,7 +126,7 @@ def test_checkpoint_is_restored_with_queued_commits_and_without_optional_system_
     check_result(run, expected)
     output = "".join(path.read_text() for path in run.directory.glob("logs/*.log"))
     assert count_restores(run.directory)
-    assert "it is corrupt" in output
+    assert 0 < output.count("ignoring checkpoint") == output.count("it is corrupt")
     assert "StoreError" not in output
 
 
@@ -204,7 +204,7 @@ def test_old_and_missing_stores_are_recomputed_whenever_they_are_opened(
     run.signal_nodes([indexes["a"]], signal.SIGSTOP)
     old_store = shutil.copytree(stores / "a", testbed.directory / "old")
     assert host.get_status().nodes[0].plan_time < LATE_CRASH_S * SECOND
-    testbed.expected_exception = DETACHED_STORE_ERROR.format(name="[cd]")
+    testbed.expected_exception = DETACHED_STORE_ERROR.format(directory=r"\S+/run/nodes/[cd]")
     (stores / "d").rename(testbed.directory / "d")
     run.kill_process(indexes["d"])
     wait_until(

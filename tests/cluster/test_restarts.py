@@ -2,6 +2,7 @@
 
 import errno
 import mmap
+import re
 import signal
 import time
 from types import SimpleNamespace
@@ -60,7 +61,8 @@ def test_dying_node_is_named_and_every_restart_is_counted(
     wait_until(lambda: kills_path.stat().st_size >= first_count + 2, "the node has died again")
     assert time.monotonic() - start_time > 0.2  # a whole delay after the first of 0.1 s
     (testbed.directory / "healthy").touch()
-    assert "process restarts: " in launcher.wait_for_exit()
+    subject = node.name if options else "each of 4 nodes"
+    assert re.search(rf"process restarts: \d+ \(\d+ of {subject}\)", launcher.wait_for_exit())
     counts = read_summary(testbed.directory / "run")["process_restarts"]
     assert counts[node.name] == kills_path.stat().st_size
 

@@ -5,12 +5,15 @@ import os
 import shutil
 from contextlib import closing, nullcontext
 from dataclasses import replace
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
+from lighttime.emulator.checkpoints import keeper
 from lighttime.emulator.checkpoints.barrier import RollbackRequiredError
 from lighttime.emulator.checkpoints.config import StateCodec
-from lighttime.emulator.checkpoints.discarded_rows import LedgerMismatchError
+from lighttime.emulator.checkpoints.discarded_rows import DiscardedRows, LedgerMismatchError
 from lighttime.emulator.checkpoints.files import (
     REJECTED_NAME,
     CheckpointId,
@@ -20,8 +23,13 @@ from lighttime.emulator.checkpoints.files import (
 )
 from lighttime.emulator.checkpoints.node_checkpoints import NodeCheckpoints
 from lighttime.emulator.checkpoints.state_pickle import SharedObjects
-from lighttime.emulator.node_store import OutdatedStoreError
-from lighttime.emulator.sync.table import CHECKPOINT_NUMBER, CHECKPOINT_TOKEN
+from lighttime.emulator.node_store import OutdatedStoreError, open_successor
+from lighttime.emulator.sync.table import (
+    CHECKPOINT_NUMBER,
+    CHECKPOINT_TOKEN,
+    SAVED_COUNT,
+    WRITTEN_COUNT,
+)
 from lighttime.ledger import schema
 from lighttime.ledger.columns import view_rows
 from lighttime.plan.constants import EXPEDITED, SECOND
@@ -134,6 +142,35 @@ def test_failed_write_is_logged_and_leaves_no_file(source, caplog):
     assert "cannot write checkpoint 1" in caplog.text
 
 
+def test_failed_sync_is_logged_and_permits_the_next_checkpoint(source, monkeypatch, caplog):
+    source.write_checkpoint(1)
+    table = source.context.table
+    table.header[WRITTEN_COUNT] = 1
+    monkeypatch.setattr(os, "fsync", Mock(side_effect=OSError(errno.EIO, os.strerror(errno.EIO))))
+    monkeypatch.setattr(keeper, "read_inventory", Mock())
+    monkeypatch.setattr(keeper, "time", Mock(sleep=Mock(side_effect=[None, SystemExit])))
+    with pytest.raises(SystemExit):
+        keeper.keep_checkpoints(source.context.checkpoints, table)
+    monkeypatch.undo()
+    assert "cannot sync the checkpoints: [Errno 5]" in caplog.text
+    assert table.header[SAVED_COUNT] == 1
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_scripted_crash_detects_an_old_or_deleted_store(source, is_deleted):
+    directory = source.context.store_directory
+    source.write_checkpoint(1)
+    old_directory = shutil.copytree(directory, directory.with_name("old"))
+    source.write_checkpoint(2)
+    source.sync.node.committer.store.close()
+    shutil.rmtree(directory)
+    if not is_deleted:
+        old_directory.rename(directory)
+    with pytest.raises(OutdatedStoreError, match=f"ends at plan time {0 if is_deleted else 90}"):
+        open_successor(source.context, source.sync)
+    source.sync.node.committer.store.close()
+
+
 def test_no_checkpoint_refers_to_a_store_that_has_replaced_the_open_one(source):
     directory = source.context.store_directory
     shutil.copytree(directory.rename(directory.with_name("detached")), directory)
@@ -158,3 +195,23 @@ def test_restored_node_must_repeat_the_discarded_ledger_rows(source, has_diverge
             source.write_checkpoint(2)
     assert (source.directory / "2-7").exists() != has_diverged
     assert list_checkpoints(source.directory.with_name(REJECTED_NAME)) == [(1, 7)] * has_diverged
+
+
+@pytest.mark.parametrize("last_time", [3, 4])
+def test_rows_that_a_refill_has_left_in_the_log_are_not_compared(tmp_path, last_time):
+    def encode_rows(*times):
+        return np.array([[time, schema.COMMIT] + [0] * (schema.ROW_WIDTH - 2) for time in times])
+
+    directory = tmp_path / "store"
+    with closing(DiskStore(directory)) as store:
+        store.recover()
+        store.commit(b"", encode_rows(2, 3).tobytes(), snapshot=False, wait=True)
+    discarded_rows = DiscardedRows(directory, 0)
+    shutil.rmtree(directory)
+    with closing(DiskStore(directory)) as store:
+        store.recover()
+        store.commit(b"", encode_rows(1).tobytes(), snapshot=True, wait=True)
+        discarded_rows.skip_stored_rows()
+        store.commit(b"", encode_rows(2, last_time).tobytes(), snapshot=False, wait=True)
+    with nullcontext() if last_time == 3 else pytest.raises(LedgerMismatchError):
+        discarded_rows.verify_store()

@@ -68,8 +68,11 @@ def _format_run(summary: Summary) -> list[str]:
         unscripted_count = sum(not restart.scripted for restart in summary.restarts)
         lines.append(f"restarts: {len(summary.restarts):,} ({unscripted_count:,} unscripted)")
     if counts := summary.process_restarts:
-        name = max(counts, key=counts.__getitem__)
-        lines.append(f"process restarts: {sum(counts.values()):,} ({counts[name]:,} of {name})")
+        # A rollback restarts all nodes, so one of several with the highest count is no cause.
+        max_count = max(counts.values())
+        names = [name for name, count in counts.items() if count == max_count]
+        subject = names[0] if len(names) == 1 else f"each of {len(names):,} nodes"
+        lines.append(f"process restarts: {sum(counts.values()):,} ({max_count:,} of {subject})")
     if summary.wall_delay_error and (error := summary.wall_delay_error.deep_space_relative):
         lines.append(
             f"deep-space delay error on the wall clock: p99 {error.p99:.3%}, max {error.max:.3%}"

@@ -52,5 +52,6 @@ def open_successor(context: NodeContext, sync: Synchronizer) -> None:
     sync.replace_node(crashed.create_successor(context.open_store()))
     if not sync.node.has_run or sync.node.now < crashed.now:
         raise OutdatedStoreError(
-            f"the store ends at plan time {sync.node.now}; expected the crash at {crashed.now}"
+            f"the store in {context.store_directory} ends at plan time {sync.node.now}; "
+            f"expected the crash at {crashed.now}"
         )

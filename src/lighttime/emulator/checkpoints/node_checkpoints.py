@@ -299,8 +299,7 @@ class NodeCheckpoints:
         with suppress(OSError):  # a download must not write into the open store
             shutil.copyfile(store_archive_path, self._archive_path)
         content = self._find_content(codec, checkpoint)
-        directory = self._context.store_directory
-        self._discarded_rows = DiscardedRows(directory, content.archive_size)
+        self._discarded_rows = DiscardedRows(self._context.store_directory, content.archive_size)
         with self._archive_path.open("rb", 0) as archive:
             shutil.rmtree(self._directory)  # the store's archive will have other chunks
             store.clear()
@@ -308,8 +307,7 @@ class NodeCheckpoints:
             for rows in decompress_chunks(chunks):
                 store.commit(b"", rows, snapshot=False, wait=False)
         store.commit(content.records, b"", snapshot=True, wait=True)
-        segment = read_active_segment(directory / CURRENT_NAME)[1]
-        self._discarded_rows.archive_offset = segment.header.archive_size
+        self._discarded_rows.skip_stored_rows()
         self._archive_path = store_archive_path
         self._archive_hash, self._archive_size = xxh3_64(), 0
         return content
