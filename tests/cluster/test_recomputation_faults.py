@@ -58,6 +58,15 @@ def has_saved_checkpoints(table):
     return table.header[SAVED_COUNT] == table.header[WRITTEN_COUNT] > 1
 
 
+def finish_with_copies(testbed, scenario_directory, monkeypatch):
+    monkeypatch.setenv(PERIOD_VARIABLE, "20 ms")
+    run = finish_without_closing(testbed, scenario_directory, 2, "--payload", "virtual")
+    for host in run.list_hosts():
+        table = SyncTable(host.state.runtime_directory, len(run.plan.nodes))
+        wait_until(partial(has_saved_checkpoints, table), "the last checkpoint is copied")
+    return run
+
+
 def test_checkpoint_that_restores_another_state_does_not_change_the_digest(
     testbed, scenario_directory, expected_digest, monkeypatch, customize_python
 ):
@@ -89,11 +98,7 @@ def test_checkpoint_of_another_input_is_not_restored(testbed, scenario_directory
 def test_replaced_host_continues_from_the_copies_unless_they_are_damaged(
     testbed, scenario_directory, expected_digest, monkeypatch, damage
 ):
-    monkeypatch.setenv(PERIOD_VARIABLE, "20 ms")
-    run = finish_without_closing(testbed, scenario_directory, 2, "--payload", "virtual")
-    for host in run.list_hosts():
-        table = SyncTable(host.state.runtime_directory, len(run.plan.nodes))
-        wait_until(partial(has_saved_checkpoints, table), "the last checkpoint is copied")
+    run = finish_with_copies(testbed, scenario_directory, monkeypatch)
     index = run.erase_host()
     directory = min(run.daemons[1 - index].directory.glob("runs/*/checkpoints/copies/*"))
     if damage == "truncated archive":
@@ -107,6 +112,16 @@ def test_replaced_host_continues_from_the_copies_unless_they_are_damaged(
     assert read_summary(run.directory)["digest"] == expected_digest
     path = run.directory / f"logs/{run.plan.nodes[int(directory.name)].name}.log"
     assert (path.exists() and "continuing from" in path.read_text()) == (damage is None)
+
+
+def test_last_host_continues_from_its_own_copies(
+    testbed, scenario_directory, expected_digest, monkeypatch
+):
+    run = finish_with_copies(testbed, scenario_directory, monkeypatch)
+    run.lose_host()
+    run.launcher.wait_for_exit()
+    assert read_summary(run.directory)["digest"] == expected_digest
+    assert count_restores(run.directory) == len(run.plan.nodes)
 
 
 def test_run_that_release_0_1_0_has_told_to_close_reaches_the_end_again(

@@ -18,6 +18,7 @@ from lighttime.cluster.placement.witnesses import (
     list_witness_hosts,
 )
 from lighttime.emulator.checkpoints.config import CheckpointConfig, StateCodec, create_codec
+from lighttime.emulator.checkpoints.files import COPIES_NAME
 from lighttime.emulator.checkpoints.keeper import keep_checkpoints
 from lighttime.emulator.context import (
     STATUS_STOP,
@@ -86,7 +87,9 @@ class HostServices:
     def _configure_checkpoints(self, codec: StateCodec | None) -> CheckpointConfig:
         layout, state = self._layout, self._state
         count = len(layout.hosts)
-        hosts = [(self._host + 1 + offset) % count for offset in range(count if count > 1 else 0)]
+        hosts = [(self._host + 1 + offset) % count for offset in range(count)]
+        if count == 1 and not (state.checkpoint_directory / COPIES_NAME).exists():
+            hosts = []  # only the last of several hosts needs to fetch copies from itself
         return CheckpointConfig(
             directory=state.checkpoint_directory,
             runtime_directory=state.runtime_directory,
