@@ -4,18 +4,21 @@ import os
 import shutil
 import signal
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
 
 from lighttime.emulator.mirror import link
 from lighttime.emulator.mirror.client import MirrorClient
+from lighttime.emulator.mirror.protocol import MIRROR_SERVICE
 from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.store.disk import DiskStore
 from lighttime.store.errors import StoreError
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity
 from lighttime.store.ledger_archive import read_ledger_chunks
+from lighttime.transport.blocking import open_connection
+from lighttime.transport.gateway import create_route
 from tests.support.cluster import wait_until
 from tests.support.mirror_faults import SLOW_SYNC_SECONDS, create_guard, serve_faulty_mirrors
 from tests.support.mirror_host import KEY, MirrorHost, list_child_pids
@@ -84,6 +87,13 @@ class Replicas:
         else:
             path = Path(f"{host.directory}.{fault}")
             path.touch() if is_active else path.unlink()
+
+
+def can_connect(host):
+    route = create_route(KEY, "run", MIRROR_SERVICE)
+    with suppress(OSError), open_connection(host.address.gateway, KEY, 1, route):
+        return True
+    return False
 
 
 @pytest.fixture
@@ -182,3 +192,31 @@ def test_spare_replaces_a_dead_mirror(replicas):
     replicas.set_fault("c", "dead", False)
     replicas.verify_recovery("empty")  # b is still dead, and c names d
     replicas.set_fault("b", "dead", False)
+
+
+def test_spare_reveals_the_restore_of_a_store_and_its_other_mirror(replicas, tmp_path):
+    """The restored logs name only b and c, and b has no later frame."""
+    with replicas.open_new_store(replacement_timeout=1) as store:
+        for name in "ac":
+            shutil.copytree(tmp_path / name, tmp_path / f"backup-{name}")
+        replicas.set_fault("b", "dead", True)
+        replicas.commit_steps(store, 5)
+        wait_until(lambda: store._writer.is_counted("d"), "the spare is a member")
+        replicas.commit_steps(store, 5)
+        replicas.wait_for_mirrors("d")
+        replicas.set_fault("b", "dead", False)
+    replicas.hosts["c"].wait_for_session_exit()
+    for name in "ac":
+        shutil.rmtree(tmp_path / name)
+        (tmp_path / f"backup-{name}").rename(tmp_path / name)
+        (tmp_path / f"{name}.version").unlink()  # the host has rebooted
+    wait_until(lambda: can_connect(replicas.hosts["b"]), "b answers")  # or d is its alternative
+    replicas.verify_recovery("a")
+
+
+def test_rebooted_store_does_not_wait_for_a_dead_spare(replicas, tmp_path):
+    with replicas.open_new_store():
+        replicas.set_fault("d", "dead", True)
+    (tmp_path / "a.version").unlink()
+    replicas.verify_recovery("a")
+    replicas.set_fault("d", "dead", False)

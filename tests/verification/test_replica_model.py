@@ -204,6 +204,11 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         (TWO_NODES, RESTART_WITHOUT_MIRROR),
         (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
         (TWO_NODES, SECOND_RESTORE),
+        (
+            WITH_SPARE,
+            "run; partition c; back_up a; back_up b; stall_mirror c; restore a +0; restore b +0; "
+            "heal",
+        ),
         (SPREAD_MIRRORS, "run; back_up a; restore a +60; crash b; resume run acd"),
     ],
 )

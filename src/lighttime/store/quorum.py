@@ -119,13 +119,24 @@ class ReplicaSelection:
         return (newest.members if newest.get_epoch() == self._epoch else []) or initial_members
 
     def list_pending_hosts(
-        self, initial_members: list[Member], previous_hosts: list[str], known_hosts: Collection[str]
+        self,
+        initial_members: list[Member],
+        previous_hosts: list[str],
+        known_hosts: Collection[str],
+        spare_hosts: Iterable[str] = (),
     ) -> list[str]:
-        """Return the mirrors that must still be compared, and afterwards the one to be copied."""
+        """Return the mirrors that must still be compared, and afterwards the one to be copied.
+
+        One of `spare_hosts` may have become a mirror after a backup of all replicas that name it.
+        """
         hosts = [*previous_hosts, *(item.host for item in self.list_members(initial_members)[1:])]
         # A node of the previous epoch may have replaced a mirror after this epoch was planned.
         hosts += [mirror.host for mirror in _find_newest(self.replicas.values()).get_mirrors()]
         if hosts := [host for host in hosts if host in known_hosts and host not in self.replicas]:
+            return hosts
+        if self.required_epoch == self._epoch and (
+            hosts := [host for host in spare_hosts if host not in self.replicas]
+        ):
             return hosts
         source = self.select_source()
         return [] if source is None or source == OWN_REPLICA else [source]
