@@ -3,15 +3,16 @@
 import argparse
 import sys
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from verification.replica_model.schedules import draw_schedule
+from verification.replica_model.schedules import Schedule, draw_group_restore, draw_schedule
 from verification.replica_model.search import Result, check_schedule, shrink_schedule
 
 
-def check_seed(seed: int, *, has_failovers: bool) -> Result:
-    return check_schedule(draw_schedule(seed, has_failovers=has_failovers))
+def check_seed(draw: Callable[[int], Schedule], seed: int) -> Result:
+    return check_schedule(draw(seed))
 
 
 def main() -> int:
@@ -21,8 +22,11 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--traces", type=int, default=2, help="per kind of violation")
     parser.add_argument("--failover", action="store_true", help="daemons propose epochs too")
+    parser.add_argument("--group-restores", action="store_true", help="of several hosts at once")
     options = parser.parse_args()
-    check = partial(check_seed, has_failovers=options.failover)
+    generator = draw_group_restore if options.group_restores else draw_schedule
+    draw = partial(generator, has_failovers=options.failover)
+    check = partial(check_seed, draw)
     seeds = range(options.first_seed, options.first_seed + options.count)
     outcomes: Counter[str] = Counter()
     violation_count = operation_count = 0
@@ -32,8 +36,7 @@ def main() -> int:
             violation_count += result.is_violation
             operation_count += result.operation_count
             if result.is_violation and outcomes[result.outcome] <= options.traces:
-                schedule = draw_schedule(seed, has_failovers=options.failover)
-                trace = check_schedule(shrink_schedule(schedule)).trace
+                trace = check_schedule(shrink_schedule(draw(seed))).trace
                 print(f"seed {seed}: {trace}\n", flush=True)
     print(f"{violation_count} violations, {operation_count} operations; {dict(outcomes)}")
     return int(violation_count > 0)

@@ -125,6 +125,17 @@ class Disk:
         items = (*self.stores.values(), *self.mirrors.values(), *self.witnesses.values())
         return {operation for item in items for operation in item.operations}
 
+    def list_unsent_operations(self) -> set[Operation]:
+        """Return the operations that, for all this disk shows, have never left their node."""
+        copies = (*self.mirrors.values(), *self.witnesses.values())
+        return {
+            operation
+            for node, store in self.stores.items()
+            for operation in store.operations.difference(*(item.operations for item in copies))
+            if operation.sequence > store.history.confirmed_sequence
+            if operation.sequence > self.watermarks.get(node, NO_FRAME).sequence
+        }
+
 
 @dataclass(eq=False)
 class Voter:

@@ -23,7 +23,7 @@ from collections.abc import Iterable
 
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Ballot, Proposal
-from lighttime.cluster.placement.layout import Layout
+from lighttime.cluster.placement.layout import DirectoryIdentity, Layout
 from verification.replica_model.cluster import (
     NODE_NAMES,
     Cluster,
@@ -66,7 +66,9 @@ class Oracle:
         self._recipients: dict[Fact, set[Voter]] = defaultdict(set)  # former witnesses too
         self._rolled_back: set[Fact] = set()
         self._forgotten: set[Fact] = set()  # rolled back and unwitnessed when a record was chosen
-        self._replaced_machines: set[Voter] = set()
+        self._replaced_names: dict[Voter, str] = {}  # the hosts file has a copy under that name
+        self._resume_voters: dict[DirectoryIdentity, set[Voter]] = {}  # of its last `resume`
+        self._old_disks: set[Voter] = set()  # an old copy has replaced each of them at some time
         self._duplicates: set[Voter] = set()  # two disks that vote under one name
         self._declared_lost: dict[Fact, dict[RunDirectory, set[Voter]]] = defaultdict(dict)
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
@@ -89,7 +91,7 @@ class Oracle:
         for operation in operations:
             self._witnesses[operation].add(machine)
             self._recipients[operation].add(machine)
-            if machine in self._replaced_machines:
+            if machine in self._replaced_names:
                 self._rolled_back.add(operation)
                 self._restored_voters[operation].add(machine)
 
@@ -103,7 +105,10 @@ class Oracle:
 
     def record_disk_fault(self, voter: Voter, *, is_old_copy: bool) -> None:
         """Call this after a fault has changed the disk of `voter`."""
-        self._replaced_machines.discard(voter)
+        if self._replaced_names.get(voter) != voter.get_name():
+            self._replaced_names.pop(voter, None)
+        if is_old_copy:
+            self._old_disks.add(voter)
         self._outdated_replicas.pop(voter, None)
         self._remove_facts(voter, self._list_facts(voter), is_old_copy)
 
@@ -153,8 +158,11 @@ class Oracle:
         """
         layout = machine.disk.layout
         is_complete = len(self._cluster.poll_hosts(directory, layout)) == len(layout.hosts)
+        # `is_deployed` of a restored directory may refer to an earlier epoch.
+        has_lost_epoch = directory in self._old_disks and directory.disk.layout != layout
+        is_known = directory.is_deployed and not has_lost_epoch
         if machine in self._recipients[layout.epoch_id, False]:
-            self.record_disk_fault(machine, is_old_copy=is_complete and not directory.is_deployed)
+            self.record_disk_fault(machine, is_old_copy=is_complete and not is_known)
 
     def record_substitution(self, original: Voter, copy: Voter) -> None:
         """The operator takes `copy` for `original`, which equals a restore of the latter."""
@@ -162,7 +170,8 @@ class Oracle:
         self.record_operations(copy, copy.disk.list_operations())
         if copy.disk.layout:
             self.record_vote(copy)
-        self._replaced_machines.add(original)  # the copy also lacks whatever it records later
+        self._replaced_names.pop(copy, None)
+        self._replaced_names[original] = original.get_name()  # the copy lacks its later commits too
         self._duplicates |= {original, copy}
 
     def _remove_facts(self, voter: Voter, kept_facts: set[Fact], is_old_copy: bool) -> None:
@@ -179,6 +188,7 @@ class Oracle:
         directories = (v for v in answering if isinstance(v, RunDirectory))
         directory = next((d for d in directories if d.identity == layout.directory), None)
         is_owner = directory is not None
+        self._resume_voters[launcher.identity] = answering
         for fact, witnesses in self._witnesses.items():
             if not isinstance(fact, Operation):
                 lost = self._declared_lost[fact].setdefault(launcher, set())
@@ -259,6 +269,10 @@ class Oracle:
         if needs_directory and not self._find_machines(base) & self._duplicates:
             identities.add(base.directory)
         known.update(d for d in self._cluster.directories.values() if d.identity in identities)
+        if len(base.hosts) == 1 and layout.directory != base.directory:
+            # That directory has no vote, so a `resume` that it did not answer never asks it again.
+            answering = self._resume_voters[layout.directory]
+            known = {v for v in known if isinstance(v, Machine) or v in answering}
         fact = get_key(self.chain[index + 1])
         known = known.difference(self._duplicates, *self._declared_lost[fact].values())
         self._report_contradiction(fact, known, text)
@@ -267,7 +281,7 @@ class Oracle:
         if fact not in self._rolled_back:
             raise ViolationError(f"{text}, although no old disk lacks it")
         detectors = self._detectors[fact] if len(self._restored_voters[fact]) == 1 else set()
-        if witnesses := (self._witnesses[fact] | detectors) & known - self._replaced_machines:
+        if witnesses := (self._witnesses[fact] | detectors) & known - self._replaced_names.keys():
             labels = ", ".join(sorted(witness.label for witness in witnesses))
             raise ViolationError(f"{text}, although it is witnessed by {labels}")
         raise LimitReachedError(text)
@@ -277,7 +291,8 @@ class Oracle:
         replicas = (r for m in listed for r in (*m.disk.stores.values(), *m.disk.mirrors.values()))
         kept = {operation for replica in replicas for operation in replica.operations}
         for label, disk in sorted(omitted.items()):
-            if lost := self.confirmed.keys() & disk.list_operations() - kept:
+            lost = self.confirmed.keys() & disk.list_operations() - kept
+            if lost := lost - (self._rolled_back & disk.list_unsent_operations()):
                 raise ViolationError(
                     f"omission: only {label} has witnessed operation {min(lost).number}"
                 )

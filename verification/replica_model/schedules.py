@@ -66,6 +66,7 @@ FAILOVER_ACTION_SETS = [
     ["resume", "partition", "restore", "erase", "lose_directory", "restore_directory"],
     [*HOST_ACTIONS, *DIRECTORY_ACTIONS, *NETWORK_ACTIONS, *FAILOVER_ACTIONS],
 ]
+GROUP_RESTORE_ACTIONS = {"stall_mirror": 4, "partition": 3, "heal": 2, "crash": 1, "boot": 1}
 CONFIGURATIONS = [
     Configuration(1, (0,), is_mirrored=False),
     Configuration(2, (0,), is_mirrored=True),
@@ -168,3 +169,39 @@ def draw_schedule(seed: int, *, has_failovers: bool = False) -> Schedule:
             actions.insert(random.randint(1, len(actions)), action)
         actions.append(Action(kind, arguments, random.choice(step_counts), random.randrange(100)))
     return Schedule(configuration, actions)
+
+
+def draw_group_restore(seed: int, *, has_failovers: bool = False) -> Schedule:
+    """Several hosts return at once from backups, between which and now their mirrors have changed.
+
+    `draw_schedule` restores one host at a time, which has usually caught up before the next.
+    """
+    random = Random(seed)
+    configurations = [c for c in CONFIGURATIONS if c.is_mirrored and c.host_count > 2]
+    configuration = random.choice(configurations)._replace(
+        is_directory_local=random.random() < 0.3, is_detached=random.random() < 0.4
+    )
+    names = HOST_NAMES[: configuration.host_count]
+    group = random.sample(names, random.randint(1, len(names) - 1))
+    weights = GROUP_RESTORE_ACTIONS | ({"fail_over": 2} if has_failovers else {})
+
+    def draw_actions(kinds: dict[str, int], max_count: int) -> list[Action]:
+        actions = []
+        for kind in random.choices([*kinds], [*kinds.values()], k=random.randint(0, max_count)):
+            arguments = _draw_arguments(random, kind, names, names)
+            arguments = arguments[:1] if kind == "partition" else arguments
+            step_count = random.choice(STEP_COUNTS)
+            actions.append(Action(kind, tuple(arguments), step_count, random.randrange(100)))
+        return actions
+
+    actions = [Action("run", (), SETTLING_STEP_COUNT, seed), *draw_actions(weights, 2)]
+    actions += [Action("back_up", (name,), random.choice([0, 0, 10, 60])) for name in group]
+    actions += draw_actions(weights, 4)
+    for name in names:
+        if name in group or random.random() < 0.3:
+            actions.append(Action("restore" if name in group else "boot", (name,), 0))
+    if random.random() < 0.5:  # that daemon answers, but is late to start its mirror server
+        actions.append(Action("pause", (random.choice(names), "Read"), 0))
+    for kind in ("heal", "unpause"):
+        actions.append(Action(kind, (), random.choice(STEP_COUNTS), random.randrange(100)))
+    return Schedule(configuration, actions + draw_actions(weights, 2))
