@@ -14,4 +14,5 @@ loses its unsynced writes with its power, when a disk is destroyed, and when a s
 | 100 | host0, with three of the seven nodes, loses power | After 18.9 s; the other nodes pause for 7.5 s |
 
 No epoch began while host2 was down, and the daemons said why: one node's store and one of its mirrors were on the two lost hosts,
-and its other mirror may lag. Commits on two of three replicas survive one loss at a time. All nodes also paused for 7 s when the check ended, which was not traced. Partitions and unpaced runs were not tested on these machines.
+and its other mirror may lag. Commits on two of three replicas survive one loss at a time. The probes also reported a pause of 7 s when the check ended. That was the stop: no node answers between its close and the
+end of the collection, after which the ended run opens receivers. Local daemons show the same gap, of 2 to 3 s, without any fault. Partitions and unpaced runs were not tested on these machines.

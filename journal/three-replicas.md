@@ -50,6 +50,11 @@ they received the epoch.
 The limit is wider in one case: a store that is restored by a reboot, while the mirror on which it committed is lost and the other one lags behind the backup.
 No survivor has witnessed those commits.
 
+A recovering store first asked only the members that its own and their logs named. After a mirror had been replaced, a restore of the store and the retained
+mirror left no log that named the new one, which answered and had every commit: 52 of 56 bundles were lost under a passed audit. The model's oracle
+rejects that too, but its drawn schedules rarely restore two hosts. An unverified store now also tries each spare once. Waiting for them would make every reboot
+beside a dead, idle host a new epoch. A spare that does not answer at that moment therefore reveals nothing, which 2 of 3,000 schedules with several restores show.
+
 ## Measurements
 
 `benchmarks/submission_latency.py`, 200 B submissions, three daemons on one 32-core VM with a load of 130 to 240. The tails are mostly that load.

@@ -58,12 +58,14 @@ def print_event(text: str) -> None:
 
 
 def probe_node(run_directory: Path, name: str, number: int) -> None:
-    """Print each interval in which the node served no client."""
+    """Print each interval in which the node served no client, until the run is stopped."""
     answer_time = None
     with contextlib.suppress(InputError), Client(run_directory, timeout=1) as client:
         while True:
             with contextlib.suppress(ClientError):
                 client.open_receiver(f"ipn:{number}.{PROBE_SERVICE}").close()
+                if read_manifest(run_directory).is_stopping:  # an ended run opens receivers too
+                    return
                 if answer_time and (gap := time.monotonic() - answer_time) > MIN_INTERRUPTION_S:
                     print_event(f"node {name} serves again, after {gap:.1f} s")
                 answer_time = time.monotonic()

@@ -3,12 +3,15 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 
 from lighttime.client import Client, NodeUnreachableError
 from lighttime.cluster.launch.status import get_run_status
+from lighttime.cluster.local.process_lock import is_process_paused
 from lighttime.cluster.manifest import read_manifest
+from lighttime.cluster.remote.remote_host import REQUEST_TIMEOUT_S
 from tests.support.cluster import (
     find_local_hosts,
     read_summary,
@@ -19,6 +22,18 @@ from tests.support.cluster import (
 from tests.support.paced_cluster import Cluster
 
 FAILOVER_TIMEOUT = "3 s"
+# Once `path` exists, daemon a sends itself `signal` when a request calls `method`.
+FAULT_AT_REQUEST = """
+import os, signal, sys, time
+if "host" in sys.orig_argv and any(item.endswith("/a") for item in sys.orig_argv):
+    from lighttime.cluster.remote.voting_host import VotingHost
+    def inject_fault(self, *arguments, call=VotingHost.{method}, **options):
+        if os.path.exists({path!r}):
+            time.sleep(1)  # for the other daemons' requests to arrive too
+            os.kill(os.getpid(), signal.{signal})
+        return call(self, *arguments, **options)
+    VotingHost.{method} = inject_fault
+"""
 
 
 @pytest.fixture
@@ -92,6 +107,40 @@ def test_a_command_waits_for_the_failover(cluster, command):
         cluster.testbed.run_command("stop", "run")
     assert "Audit passed" in launcher.wait_for_exit()
     cluster.check_bundles()
+
+
+def test_a_stop_outlasts_the_loss_of_a_host_that_it_has_reached(
+    cluster, customize_python, tmp_path
+):
+    path = tmp_path / "fault"
+    customize_python(
+        FAULT_AT_REQUEST.format(method="start_nodes", signal="SIGKILL", path=str(path))
+    )
+    cluster.start_run("abc")
+    cluster.launcher.kill()
+    path.touch()
+    cluster.testbed.expected_exception = "FencedError"
+    cluster.check_bundles()
+
+
+def test_an_unanswered_request_to_the_lost_host_does_not_delay_the_next_epoch(
+    cluster, customize_python, tmp_path
+):
+    """The daemons send `record_service` to each other while an epoch starts."""
+    path = tmp_path / "fault"
+    customize_python(
+        FAULT_AT_REQUEST.format(method="record_service", signal="SIGSTOP", path=str(path))
+    )
+    cluster.start_run("abc")
+    cluster.launcher.kill()
+    cluster.daemons["a"].cut_power()
+    wait_for_hosts(cluster.run_directory, cluster.daemons["b"], "bc")
+    path.touch()
+    cluster.start_daemons("a")
+    wait_until(lambda: is_process_paused(cluster.daemons["a"].command.process.pid), "a is paused")
+    start_time = time.monotonic()
+    cluster.submit_bundle("after")
+    assert time.monotonic() - start_time < REQUEST_TIMEOUT_S - 1
 
 
 def test_a_paused_host_is_fenced_and_gets_its_nodes_back(cluster, monkeypatch):

@@ -10,6 +10,7 @@ import random
 import secrets
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
@@ -186,6 +187,7 @@ class Failover:
         self._state: SiteState | None = None
         self._detector: FailureDetector | None = None
         self._attempt: _Attempt | None = None
+        self._guarded_hosts: list[RemoteHost] = []
         self._lease_time = time.monotonic()
         self._retry_time = 0.0
         # Values of `FailureDetector.observed_time`: since when the condition has held.
@@ -232,6 +234,15 @@ class Failover:
         """Return the names of the members whose silence will probably last until the timeout."""
         return self._detector.list_silent_hosts(_LEASE_SHARE) if self._detector else frozenset()
 
+    @contextlib.contextmanager
+    def guard_requests(self, hosts: list[RemoteHost]) -> Iterator[None]:
+        """Fail the requests to those of `hosts` that fall silent. Only one thread may call this."""
+        self._guarded_hosts = hosts
+        try:
+            yield
+        finally:
+            self._guarded_hosts = []
+
     def _watch_hosts(self) -> None:
         while not self._closed.is_set():
             with contextlib.suppress(OSError, InputError):  # the site's owner reports these
@@ -258,8 +269,12 @@ class Failover:
             self._retry_time, self.problem = 0.0, ""
         detector.advance_time()
         heartbeats = detector.get_heartbeats() | {state.name: self.get_heartbeat()}
+        silent_names = detector.list_silent_hosts()
+        for host in self._guarded_hosts:
+            if host.entry.name in silent_names:
+                host.abort_requests()
         if attempt := self._attempt:
-            attempt.abort_requests(detector.list_silent_hosts())
+            attempt.abort_requests(silent_names)
         elif any(heartbeat.known_epoch > layout.epoch for heartbeat in heartbeats.values()):
             self._start_attempt(state, detector, heartbeats, [])
         elif hosts := self._select_next_hosts(state, detector, heartbeats):

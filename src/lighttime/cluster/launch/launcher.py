@@ -238,7 +238,13 @@ class Launcher:
             if manifest.in_process:
                 self._simulate_run(directory)
             elif not manifest.is_audited:
-                deployment = self._deploy_run(directory, renew_manifest)
+                try:
+                    deployment = self._deploy_run(directory, renew_manifest)
+                except (OSError, RunError) as error:
+                    if not isinstance(error.__cause__ or error, ConnectionError | TimeoutError):
+                        raise
+                    # A host was lost meanwhile. This attempt names it, or awaits a failover.
+                    deployment = self._deploy_run(directory, renew_manifest)
                 monitor = Monitor(
                     self.run_directory, deployment, self._stop_requested, self.on_status, directory
                 )

@@ -335,7 +335,10 @@ class RunRegistry:
         for daemon in daemons:
             if daemon.entry.name in suspected_names:
                 daemon.abort_requests()
-        with contextlib.closing(Deployment(layout, daemons)) as deployment:
+        with (
+            contextlib.closing(Deployment(layout, daemons)) as deployment,
+            failover.guard_requests(daemons),
+        ):
             statuses = deployment.poll_hosts()
             if describe_takeover(layout, statuses):
                 self._leave_epoch(host, assignment)
