@@ -1,5 +1,6 @@
 """Paced runs whose stores have two mirrors."""
 
+import shutil
 import signal
 import time
 
@@ -17,7 +18,7 @@ from tests.support.paced_cluster import Cluster
 FULL_HOST = """
 import errno, os, sys
 def is_full(name):
-    return os.path.exists({path!r}) and "/b/runs/" in os.path.realpath(name)
+    return os.path.exists({path!r}) and "/b/" in os.path.realpath(name) + "/"
 def get_disk_status(fd, call=os.fstatvfs):
     status = call(fd)
     is_disk_full = is_full(f"/proc/self/fd/{{fd}}")
@@ -28,6 +29,14 @@ def fail_creation(event, arguments):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 os.fstatvfs = get_disk_status
 sys.addaudithook(fail_creation)
+"""
+# While `path` exists, the daemon of host d answers, but starts its supervisor 4 s late.
+LATE_SUPERVISOR = """
+import os, sys, time
+def delay_supervisor(event, _):
+    if event == "subprocess.Popen" and os.path.exists({path!r}):
+        time.sleep(4 * any(argument.endswith("/d") for argument in sys.argv))
+sys.addaudithook(delay_supervisor)
 """
 
 
@@ -102,4 +111,29 @@ def test_mirror_is_replaced_without_a_restart_and_then_restores_its_node(cluster
     assert read_manifest(cluster.run_directory).layout.epoch == 0
     cluster.names |= {"second", "third"}
     cluster.daemons["a"].cut_power()
+    cluster.check_bundles()
+
+
+def test_restored_store_waits_for_the_host_that_replaced_a_mirror(
+    cluster, customize_python, tmp_path
+):
+    """All hosts reboot. The disks of a and c are backups, and those name only b and c."""
+    path = tmp_path / "is-late"
+    customize_python(LATE_SUPERVISOR.format(path=str(path)))
+    cluster.testbed.failover_timeout = "8 s"
+    cluster.start_run("abcd")
+    cluster.launcher.kill()
+    backups = {n: shutil.copytree(tmp_path / n, tmp_path / f"backup-{n}") for n in "ac"}
+    cluster.daemons["b"].cut_power()
+    cluster.submit_bundle("second")
+    wait_until(lambda: read_mirror_names(cluster, "rover") == {"c", "d"}, "d has replaced b")
+    cluster.submit_bundle("third")
+    cluster.submit_bundle("fourth")
+    for name in "acd":
+        cluster.daemons[name].cut_power()
+    path.touch()
+    for name, backup in backups.items():
+        cluster.replace_disk(name, backup)
+    cluster.start_daemons("b", "d")
+    cluster.submit_bundle("fifth")
     cluster.check_bundles()

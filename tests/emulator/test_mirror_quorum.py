@@ -3,22 +3,20 @@
 import os
 import shutil
 import signal
+import threading
 import time
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 
 from lighttime.emulator.mirror import link
 from lighttime.emulator.mirror.client import MirrorClient
-from lighttime.emulator.mirror.protocol import MIRROR_SERVICE
 from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.store.disk import DiskStore
 from lighttime.store.errors import StoreError
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity
 from lighttime.store.ledger_archive import read_ledger_chunks
-from lighttime.transport.blocking import open_connection
-from lighttime.transport.gateway import create_route
 from tests.support.cluster import wait_until
 from tests.support.mirror_faults import SLOW_SYNC_SECONDS, create_guard, serve_faulty_mirrors
 from tests.support.mirror_host import KEY, MirrorHost, list_child_pids
@@ -87,13 +85,6 @@ class Replicas:
         else:
             path = Path(f"{host.directory}.{fault}")
             path.touch() if is_active else path.unlink()
-
-
-def can_connect(host):
-    route = create_route(KEY, "run", MIRROR_SERVICE)
-    with suppress(OSError), open_connection(host.address.gateway, KEY, 1, route):
-        return True
-    return False
 
 
 @pytest.fixture
@@ -194,7 +185,10 @@ def test_spare_replaces_a_dead_mirror(replicas):
     replicas.set_fault("b", "dead", False)
 
 
-def test_spare_reveals_the_restore_of_a_store_and_its_other_mirror(replicas, tmp_path):
+@pytest.mark.parametrize("is_spare_late", [False, True])
+def test_spare_reveals_the_restore_of_a_store_and_its_other_mirror(
+    replicas, tmp_path, is_spare_late
+):
     """The restored logs name only b and c, and b has no later frame."""
     with replicas.open_new_store(replacement_timeout=1) as store:
         for name in "ac":
@@ -210,7 +204,9 @@ def test_spare_reveals_the_restore_of_a_store_and_its_other_mirror(replicas, tmp
         shutil.rmtree(tmp_path / name)
         (tmp_path / f"backup-{name}").rename(tmp_path / name)
         (tmp_path / f"{name}.version").unlink()  # the host has rebooted
-    wait_until(lambda: can_connect(replicas.hosts["b"]), "b answers")  # or d is its alternative
+    if is_spare_late:
+        replicas.set_fault("d", "dead", True)
+        threading.Timer(2, replicas.set_fault, ("d", "dead", False)).start()
     replicas.verify_recovery("a")
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from verification.replica_model.cluster import Configuration
 from verification.replica_model.defects import DEFECTS
-from verification.replica_model.schedules import Action, Schedule, draw_schedule
+from verification.replica_model.schedules import Action, Schedule, draw_group_restore, draw_schedule
 from verification.replica_model.search import check_schedule, shrink_schedule
 from verification.replica_model.simulation import Simulation
 
@@ -33,6 +33,13 @@ RESTORE_WITHOUT_MIRROR = "run; back_up a; restore_replicas a +0; erase_mirrors b
 SECOND_RESTORE = (
     "run; back_up a; restore_replicas a +12; back_up a; restore_replicas a +0; crash b; "
     "resume run a"
+)
+LATE_SPARE = (
+    "run; back_up a; back_up b; stall_mirror c; restore a +0; restore b +0; pause d Read +0; "
+    "boot d; unpause"
+)
+RETURNED_MIRROR = (
+    "run; stall_mirror b; back_up a; back_up c; stall_mirror d; restore a +0; restore c"
 )
 # For each key of `DEFECTS`, a schedule that is safe only because of that rule.
 SCHEDULES = {
@@ -97,6 +104,7 @@ SCHEDULES = {
         "run; partition b; back_up a; restore_stores a +0; erase_mirrors c +0; heal",
     ),
     "verified store": (WITH_SPARE, "run; partition c; back_up a; partition b +0; restore a"),
+    "other members": (WITH_SPARE, LATE_SPARE),
     "mirrored commit": (THREE_HOSTS, "run"),
     "retained mirror": (
         WITH_SPARE._replace(is_detached=True),
@@ -144,6 +152,11 @@ def test_no_drawn_schedule_loses_or_repeats_a_bundle():
     outcomes = count_outcomes(map(draw_schedule, range(500)))
     assert outcomes["recovered"] > 250, outcomes
     assert all(outcomes[key] for key in ("no majority", "insufficient disks", "limit")), outcomes
+
+
+def test_no_drawn_group_restore_loses_a_witnessed_bundle():
+    outcomes = count_outcomes(map(draw_group_restore, range(100)))
+    assert outcomes["recovered"] > 50, outcomes
 
 
 def test_no_drawn_failover_loses_or_repeats_a_bundle():
@@ -204,6 +217,8 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         (TWO_NODES, RESTART_WITHOUT_MIRROR),
         (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
         (TWO_NODES, SECOND_RESTORE),
+        (WITH_SPARE, LATE_SPARE),
+        (WITH_SPARE, RETURNED_MIRROR),
         (
             WITH_SPARE,
             "run; partition c; back_up a; back_up b; stall_mirror c; restore a +0; restore b +0; "
@@ -223,6 +238,15 @@ def test_witnessed_rollback_is_not_excused(configuration, text):
         (TWO_HOSTS, "run; back_up a; back_up b; restore a +0; restore b"),
         (ONE_HOST, "run; back_up a; restore a; resume run a"),
         (THREE_HOSTS, "run; partition c; back_up a; crash b +0; heal +0; restore a; resume run ac"),
+        (
+            TWO_DETACHED,
+            "run; start_copy a; list_copy a; start_copy a; crash b; partition a; resume run a",
+        ),
+        (
+            VOTER_DETACHED,
+            "run; back_up_directory run; resume run b; restore_directory run; erase b; "
+            "resume run abc",
+        ),
     ],
 )
 def test_rollback_without_a_surviving_witness_is_the_limit(configuration, text):

@@ -181,14 +181,12 @@ class Machine(Voter):
         replica = disk.get_replicas(is_mirror).get(node, Replica())
         version = self.versions.get((node, is_mirror))
         is_disk_old = disk.has_old_disk_marker and node not in disk.exempt_nodes
-        is_suspect = restore_guard.is_suspect(replica.history, version, is_disk_old)
         host = replica.identity_host or self.get_name()
-        return ReplicaState(
-            replica.history, replica.identity_epoch, host, not is_mirror, is_suspect
-        )
+        state = ReplicaState(replica.history, replica.identity_epoch, host, not is_mirror)
+        return restore_guard.classify_replica(state, version, is_disk_old)
 
     def inspect_replica(self, node: int, is_mirror: bool) -> ReplicaState:
-        """The steps of `RestoreGuard.inspect_history`."""
+        """The steps of `RestoreGuard.inspect_replica`."""
         state = self.get_replica_state(node, is_mirror)
         if state.is_suspect and (node, is_mirror) in self.versions and state.history.sequence:
             self.mark_disk()

@@ -1,5 +1,7 @@
 """Replacements that each disable one rule of the product, to show that the search notices."""
 
+from copy import deepcopy
+
 from msgspec.structs import replace
 
 from lighttime.cluster.consensus import proposer, voter
@@ -12,7 +14,7 @@ from lighttime.cluster.placement.layout import DirectoryIdentity
 from lighttime.emulator.mirror import ownership
 from lighttime.store import history, quorum, restore_guard
 from lighttime.store.history import History
-from lighttime.store.quorum import ReplicaSelection, ReplicaState
+from lighttime.store.quorum import OWN_REPLICA, ReplicaSelection, ReplicaState
 from verification.replica_model.cluster import Machine
 
 
@@ -63,8 +65,10 @@ def trust_restarted_voters(survey, inventories, may_lack_start=Survey.may_lack_s
     return may_lack_start(survey, [replace(item, is_continuous=True) for item in inventories])
 
 
-def skip_mirrors_after_restart(selection, _, can_skip=ReplicaSelection.can_skip_mirrors):
-    return can_skip(selection, True)
+def skip_mirrors_after_restart(selection, can_skip=ReplicaSelection.can_skip_mirrors):
+    copy = deepcopy(selection)
+    copy.add_replica(OWN_REPLICA, replace(selection.replicas[OWN_REPLICA], is_verified=True))
+    return can_skip(copy)
 
 
 def ignore_epochs(claim, owner, history, _):
@@ -115,6 +119,7 @@ DEFECTS = {
     "read quorum of an epoch": (commit_extents, "has_read_quorum", lambda *_: True),
     "read quorum of a node": (quorum, "has_read_quorum", lambda *_: True),
     "verified store": (ReplicaSelection, "can_skip_mirrors", skip_mirrors_after_restart),
+    "other members": (ReplicaSelection, "_may_have_other_members", lambda *_: False),
     "mirrored commit": (quorum, "find_mirrored_sequence", lambda *_: 1 << 60),
     "retained mirror": (quorum, "find_mirrored_sequence", count_new_mirrors),
     "current replica": (ReplicaState, "is_complete", lambda self, _: self.history.sequence > 0),

@@ -186,13 +186,8 @@ class Node:
         candidates = [*(member.host for member in members[1:]), *spares]
         known = [*previous, *candidates]
         selection.needs_quorum &= not layout.is_forced
-        is_verified = selection.can_skip_mirrors((node, False) in self._machine.versions)
-
-        def list_pending_hosts() -> list[str]:
-            answering_spares = filter(self._find_server, spares)
-            return selection.list_pending_hosts(members, previous, known, answering_spares)
-
-        while not is_verified and (hosts := list_pending_hosts()):
+        is_verified = selection.can_skip_mirrors()
+        while not is_verified and (hosts := selection.list_pending_hosts(members, previous, known)):
             yield
             hosts += [host for host in known if host not in selection.replicas]
             if host := next(filter(self._find_server, hosts), None):
@@ -202,7 +197,7 @@ class Node:
                 selection.add_replica(host, self._open_mirror(machine))
                 if selection.is_store_rolled_back():
                     self._machine.mark_disk()
-                if list_pending_hosts() == [host]:
+                if selection.list_pending_hosts(members, previous, known) == [host]:
                     mirror = machine.disk.mirrors[node]
                     yield
                     self._write_replica(self._machine, self._disk.stores, mirror)

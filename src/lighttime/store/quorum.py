@@ -24,6 +24,7 @@ class ReplicaState(msgspec.Struct, frozen=True, array_like=True):
     host: str = ""  # in its identity
     is_store: bool = False  # it is in a store directory
     is_suspect: bool = False  # its host knows that it may be a backup; see `RestoreGuard`
+    is_verified: bool = False  # its `RestoreGuard` has a version, which shows that it is none
 
     def is_complete(self, required_epoch: int) -> bool:
         history = self.history
@@ -105,12 +106,9 @@ class ReplicaSelection:
     def add_replica(self, host: str, replica: ReplicaState) -> None:
         self.replicas[host] = replica
 
-    def can_skip_mirrors(self, has_synced_version: bool) -> bool:
-        """Return whether the store is known to be intact, so that one of two mirrors may be down.
-
-        `has_synced_version` says that its `RestoreGuard` would have revealed a restore.
-        """
-        is_verified = has_synced_version and self.required_epoch == self._epoch
+    def can_skip_mirrors(self) -> bool:
+        """Return whether the store is known to be intact, so one of two mirrors may be down."""
+        is_verified = self.replicas[OWN_REPLICA].is_verified and self.required_epoch == self._epoch
         return is_verified and len(self.history.get_mirrors()) > 1 and self.can_continue()
 
     def list_members(self, initial_members: list[Member]) -> list[Member]:
@@ -119,27 +117,27 @@ class ReplicaSelection:
         return (newest.members if newest.get_epoch() == self._epoch else []) or initial_members
 
     def list_pending_hosts(
-        self,
-        initial_members: list[Member],
-        previous_hosts: list[str],
-        known_hosts: Collection[str],
-        spare_hosts: Iterable[str] = (),
+        self, initial_members: list[Member], previous_hosts: list[str], known_hosts: Collection[str]
     ) -> list[str]:
-        """Return the mirrors that must still be compared, and afterwards the one to be copied.
-
-        One of `spare_hosts` may have become a mirror after a backup of all replicas that name it.
-        """
+        """Return the mirrors that must still be compared, and afterwards the one to be copied."""
         hosts = [*previous_hosts, *(item.host for item in self.list_members(initial_members)[1:])]
         # A node of the previous epoch may have replaced a mirror after this epoch was planned.
         hosts += [mirror.host for mirror in _find_newest(self.replicas.values()).get_mirrors()]
         if hosts := [host for host in hosts if host in known_hosts and host not in self.replicas]:
             return hosts
-        if self.required_epoch == self._epoch and (
-            hosts := [host for host in spare_hosts if host not in self.replicas]
-        ):
+        hosts = [host for host in known_hosts if host not in self.replicas]
+        if hosts and self._may_have_other_members(initial_members):
             return hosts
         source = self.select_source()
         return [] if source is None or source == OWN_REPLICA else [source]
+
+    def _may_have_other_members(self, initial_members: list[Member]) -> bool:
+        """A change of members reaches the store and one mirror, and both may be backups."""
+        mirrors = self.list_members(initial_members)[1:]
+        return self.required_epoch == self._epoch and not (
+            self.replicas[OWN_REPLICA].is_verified
+            or all(self.replicas.get(item.host, ReplicaState()).is_verified for item in mirrors)
+        )
 
     def is_store_rolled_back(self) -> bool:
         own, sequence = self.replicas[OWN_REPLICA], find_confirmed_sequence(self.replicas.values())
@@ -172,7 +170,9 @@ class ReplicaSelection:
     def record_replacement(self, history: History) -> None:
         """Record that the store is now a copy of the mirror that `select_source` returned."""
         self.history = history
-        self.replicas[OWN_REPLICA] = ReplicaState(history, self.required_epoch, is_store=True)
+        self.replicas[OWN_REPLICA] = ReplicaState(
+            history, self.required_epoch, is_store=True, is_verified=True
+        )
         self.needs_quorum = False
 
     def can_continue(self) -> bool:

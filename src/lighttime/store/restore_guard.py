@@ -7,9 +7,12 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
+from msgspec.structs import replace
+
 from lighttime.plan.file_system import sync_path
 from lighttime.store.file_io import create_entry
 from lighttime.store.history import History
+from lighttime.store.quorum import ReplicaState
 
 _VERSION: Final = struct.Struct("<QQ")  # term and sequence number
 
@@ -19,6 +22,14 @@ def is_suspect(history: History, synced_version: tuple[int, int] | None, is_disk
     if synced_version is None:
         return is_disk_old
     return (history.term, history.sequence) < synced_version
+
+
+def classify_replica(
+    state: ReplicaState, synced_version: tuple[int, int] | None, is_disk_old: bool
+) -> ReplicaState:
+    """Return `state` with its `is_suspect` and `is_verified`."""
+    result = is_suspect(state.history, synced_version, is_disk_old)
+    return replace(state, is_suspect=result, is_verified=synced_version is not None and not result)
 
 
 class RestoreGuard:
@@ -45,13 +56,13 @@ class RestoreGuard:
         exempt_nodes = read_exempt_nodes(self._marker_path)
         return exempt_nodes is not None and self._node not in exempt_nodes
 
-    def inspect_history(self, history: History) -> bool:
-        """Return `is_suspect` for a replica that no process writes, and mark a restored disk."""
+    def inspect_replica(self, state: ReplicaState) -> ReplicaState:
+        """Classify a replica that no process writes, and mark a restored disk."""
         version = self.read_version()
-        result = is_suspect(history, version, self.is_disk_old())
-        if result and version is not None and history.sequence:
+        state = classify_replica(state, version, self.is_disk_old())
+        if state.is_suspect and version is not None and state.history.sequence:
             self.mark_disk()
-        return result
+        return state
 
     def mark_disk(self) -> None:
         """Call this before a restored replica catches up, which erases the evidence."""

@@ -114,10 +114,22 @@ class _Attempt:
             elif hosts and survey.has_pending_epoch() and survey.state.accepted:
                 self._voters.propose_record(survey, survey.state.accepted.record)
             elif hosts and survey.has_reached_hosts(hosts):
-                layout = replace(self._layout, hosts=self._select_usable_hosts(survey, hosts))
-                deployment = Deployment(layout, [self._daemons[h.name] for h in layout.hosts])
-                resources.callback(deployment.close)
+                self._begin_usable_epoch(survey, hosts)
+
+    def _begin_usable_epoch(self, survey: Survey, hosts: list[HostEntry]) -> None:
+        """A host with a full disk cannot install an epoch, so omit it if the others suffice."""
+
+        def begin_epoch(candidates: list[HostEntry]) -> None:
+            layout = replace(self._layout, hosts=self._select_usable_hosts(survey, candidates))
+            daemons = [self._daemons[host.name] for host in layout.hosts]
+            with contextlib.closing(Deployment(layout, daemons)) as deployment:
                 self._begin_epoch(survey, deployment)
+
+        writable_hosts = [host for host in hosts if self._daemons[host.name].can_rejoin([])]
+        if writable_hosts != hosts and any(host in self._layout.hosts for host in writable_hosts):
+            with contextlib.suppress(InputError):  # they lack a read quorum of some store
+                return begin_epoch(writable_hosts)
+        return begin_epoch(hosts)
 
     def _select_usable_hosts(self, survey: Survey, hosts: list[HostEntry]) -> list[HostEntry]:
         """Leave out the returned hosts that would only delay the run."""

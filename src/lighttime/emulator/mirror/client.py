@@ -39,10 +39,9 @@ class MirrorClient(SessionClient):
     """The `Replicator` of `node` on `host`, whose mirrors were at `addresses` when `epoch` began.
 
     `previous_addresses` held its mirrors in earlier epochs; recovery also fences and consults
-    them. `spare_addresses` may replace one of two mirrors (see `LinkSet`), so recovery tries each
-    once. `report_progress` is called for each part that is copied in either direction, or that a
-    mirror verifies, but not again in a retry. Once `is_stopping` returns True, every new session
-    for the frames is a retry.
+    them. `spare_addresses` may replace one of two mirrors; see `LinkSet`. `report_progress` is
+    called for each part that is copied in either direction, or that a mirror verifies, but not
+    again in a retry. Once `is_stopping` returns True, every new session for the frames is a retry.
     With `is_forced`, recovery needs no read quorum.
     """
 
@@ -68,7 +67,6 @@ class MirrorClient(SessionClient):
         self._claim = protocol.Open(run_id, node, "", epoch, 0, 0)
         self._initial_members = [Member(host), *(Member(address.host) for address in addresses)]
         self._previous_hosts = [address.host for address in previous_addresses]
-        self._unasked_spare_hosts = {address.host for address in spare_addresses}
         self._candidates = [*addresses, *spare_addresses]
         self._addresses = {item.host: item for item in (*previous_addresses, *self._candidates)}
         self._replacement_timeout = replacement_timeout
@@ -88,7 +86,6 @@ class MirrorClient(SessionClient):
             address: MirrorAddress,
         ) -> contextlib.AbstractContextManager[BlockingConnection]:
             state.verify_files()
-            self._unasked_spare_hosts.discard(address.host)
             return self._connect_mirror(address)
 
         self._closing.clear()
@@ -197,14 +194,12 @@ class MirrorClient(SessionClient):
         if guard is None:
             return False
         own = selection.replicas[OWN_REPLICA]
-        selection.add_replica(
-            OWN_REPLICA, replace(own, is_suspect=guard.inspect_history(own.history))
-        )
-        return selection.can_skip_mirrors(guard.read_version() is not None)
+        selection.add_replica(OWN_REPLICA, guard.inspect_replica(own))
+        return selection.can_skip_mirrors()
 
     def _list_pending_hosts(self, state: RecoveryState) -> list[str]:
         return state.selection.list_pending_hosts(
-            self._initial_members, self._previous_hosts, self._addresses, self._unasked_spare_hosts
+            self._initial_members, self._previous_hosts, self._addresses
         )
 
     def _fence_mirror(

@@ -294,7 +294,7 @@ class _Session:
             send_message(self._connection, protocol.TermRejected(term))
             return False
         state = ReplicaState(history, self._identity.epoch, self._identity.host)
-        state = msgspec.structs.replace(state, is_suspect=self._inspect_state(state, request))
+        state = self._inspect_state(state, request)
         self._owner = _OWNER.pack(_OWNER_MAGIC, *claim, secrets.randbits(64))
         file_io.write_range(self._owner_fd, 0, self._owner)
         file_io.sync_file(self._owner_fd)
@@ -310,19 +310,19 @@ class _Session:
         send_message(self._connection, protocol.Opened(state, damaged_pieces))
         return True
 
-    def _inspect_state(self, state: ReplicaState, request: protocol.Open) -> bool:
-        """Return whether the mirror may be a backup. It is none once it has the store's frames."""
+    def _inspect_state(self, state: ReplicaState, request: protocol.Open) -> ReplicaState:
+        """Add whether the mirror may be a backup. It is none once it has the store's frames."""
         if self._guard is None:
-            return False
+            return state
         history = state.history
         is_behind = history.sequence < request.synced_sequence or is_rolled_back(
             state, request.confirmed_sequence
         )
         if is_behind and history.get_epoch() == request.epoch:
             self._guard.mark_disk()
-        is_suspect = self._guard.inspect_history(history)
+        state = self._guard.inspect_replica(state)
         self._min_version = self._guard.read_version() or (request.term, request.sequence)
-        return is_suspect
+        return state
 
     def _open_replica(self) -> History:
         if self._replica is not None:
