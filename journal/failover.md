@@ -53,16 +53,19 @@ by 493 s. The slowest of 4,021 heartbeats took 4.7 s, and no lease was lost.
 - A restore that was detected between planning an epoch and installing it was ignored by that epoch (model; a fault of the restore rule).
 - The first report of an unclosed run was empty, because the export refuses a ledger without END.
 
-## What the model still reports
+## What the model reported
 
-The 40,000 seeds from 200,000 with `--failover` confirmed 667,793 requests, and 659 ended at the stated limit. Seven were reported, all after disks were restored or copied:
+The 40,000 seeds from 200,000 with `--failover` confirmed 667,793 requests, and 659 ended at the stated limit. Seven were reported, all after disks were restored or copied.
+An independent tester minimized them and two others, and listed what each surviving disk held. None was a fault of the product.
 
-| Seeds | Trace | Judgement |
-|---|---|---|
-| 202853, 216169 | A store is erased and a mirror restored; `resume` ends in a failed run (`stall`) | A correct refusal. The liveness check now knows it. |
-| 209610 | Both hosts are restored, one from a backup taken in the middle of a commit (`omission`) | No disk shows that the commit was confirmed. |
-| 203528, 236755 | The run directory is restored in place, and the sole host is erased (`fork`) | An empty disk receives an epoch that the directory has not recorded deploying. |
-| 231862, 235197 | An old copy of a host is listed, a second copy overwrites the original, and the mirror's host is lost (`loss`) | No witness is left. |
+| Seeds | Trace | What the survivors held | Correction of the model |
+|---|---|---|---|
+| 202853, 216169 | A store is erased and a mirror restored; `resume` ends in a failed run | No read quorum | The liveness check expects that refusal if the resume itself reveals a real restore. |
+| 118533 | A host is restored and the other erased; later its store is restored again | A version in shared memory from after the loss | A version witnesses only the commits that it covers. |
+| 209610 | Both hosts are restored, one from a backup taken during a commit | One store had the frame, with no watermark, confirmation or mirror: the state after a power loss | After a rollback, such a frame is no reason to keep a host. |
+| 203528, 236755 | The run directory is restored in place, and the sole host is erased | The epoch's choice, but neither its deployment nor its start: the state after a launcher dies before it deploys | `is_deployed` of a restored directory counts only for the epoch that it names. |
+| 231862, 235197 | An old copy of a host is listed; the original is overwritten by another copy, catches up, and is lost with the mirror | Nothing on any host that answered | A replaced host stays replaced while its disk has that name. |
+| 1923, without `--failover`, at 224d6545 | A sole host is restored while a rebuilt directory's `resume` is under way | The original directory knew of the deployment, but has no vote, and that `resume` could not reach it | It is no witness for that `resume`. |
 
-The last three kinds also occur at 224d6545, with `resume` and no failover. They appear to be the stated limit, which the oracle does not recognize there. That
-is a reading of the traces; the oracle was left as it is, so these five seeds still fail.
+Seed 1923 stopped failing only because its schedule changed; 3 of 700 variations of its trace still failed. In it, the original directory's own `resume` vouched for the restored
+host. Without that, the other `resume` counts the host on its next attempt, since all voters answer, so a check of the voter's incarnation would gain nothing.

@@ -52,8 +52,14 @@ No survivor has witnessed those commits.
 
 A recovering store first asked only the members that its own and their logs named. After a mirror had been replaced, a restore of the store and the retained
 mirror left no log that named the new one, which answered and had every commit: 52 of 56 bundles were lost under a passed audit. The model's oracle
-rejects that too, but its drawn schedules rarely restore two hosts. An unverified store now also tries each spare once. Waiting for them would make every reboot
-beside a dead, idle host a new epoch. A spare that does not answer at that moment therefore reveals nothing, which 2 of 3,000 schedules with several restores show.
+rejects that too, but its drawn schedules rarely restore two hosts. It restores one at a time, which has usually caught up before the next, and no focused set of actions has both
+`stall_mirror` and `restore`. The model's `--group-restores` finds the loss in 6 of 1,500 schedules.
+
+| Option | Result |
+|---|---|
+| Try each spare once | A spare that had rebooted too was skipped, because its mirror server was not up yet: 3 of 5 bundles were lost on four daemons, under a passed audit. A first mirror that had left and rejoined was not asked at all. |
+| Wait for every spare | Every reboot beside a dead, idle host would need a new epoch. Rejected on paper. |
+| **Wait for all hosts, unless the store or all its mirrors are verified by their versions in shared memory** | Chosen. A change of members reaches the store and one mirror, so it can be hidden only if both have lost that memory or are restored. |
 
 ## Measurements
 

@@ -273,6 +273,20 @@ def test_restore_that_is_detected_after_an_epoch_was_planned_loses_nothing():
     assert "limit" not in count_outcomes([draw_schedule(104244, has_failovers=True)])
 
 
+@pytest.mark.parametrize("seed", [203528, 209610, 231862, 235197, 236755])
+def test_rollback_that_no_disk_shows_is_no_violation(seed):
+    count_outcomes([draw_schedule(seed, has_failovers=True)])
+
+
+def test_unreached_directory_of_a_sole_host_is_no_witness():
+    text = (
+        "run +10/84; resume run a +11/96; back_up a +53/85; resume second b +51/2; "
+        "restore a +4/11; resume run a +600/11"
+    )
+    schedule = Schedule(WITH_VOTER, [*map(Action.parse_text, text.split("; "))])
+    assert count_outcomes([schedule]) == {"limit": 1}
+
+
 def test_shrinking_removes_the_actions_that_do_not_matter(monkeypatch):
     monkeypatch.setattr(*DEFECTS["witnessed frame"])
     schedule = list_schedules(UNMIRRORED, "run; boot b; back_up a; heal; restore a; crash b")[0]
