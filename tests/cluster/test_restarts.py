@@ -27,6 +27,11 @@ def kill_node(self, node, status):
     run_node(self, node, status)
 HostServices.run_node = kill_node
 """
+KILL_COORDINATOR = """
+import os, signal
+from lighttime.cluster.local.services import HostServices
+HostServices.run_coordinator = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+"""
 FULL_DISK = """
 import errno, os, pathlib
 pwrite = os.pwrite
@@ -65,6 +70,12 @@ def test_dying_node_is_named_and_every_restart_is_counted(
     assert re.search(rf"process restarts: \d+ \(\d+ of {subject}\)", launcher.wait_for_exit())
     counts = read_summary(testbed.directory / "run")["process_restarts"]
     assert counts[node.name] == kills_path.stat().st_size
+
+
+def test_dying_coordinator_is_named(testbed, scenario_directory, customize_python):
+    customize_python(KILL_COORDINATOR)
+    testbed.start_command("run", scenario_directory, "--out", "run", "--payload", "virtual")
+    wait_for_cause(testbed, "the coordinator on host localhost, which has died")
 
 
 def test_full_disk_is_named_while_a_node_waits_for_it(

@@ -28,6 +28,7 @@ class HostStatus(msgspec.Struct):
     is_supervisor_paused: bool = False
     is_mirror_server_paused: bool = False
     is_coordinator_paused: bool = False
+    dead_coordinator: NodeStatus | None = None  # has the count and the cause of its exits
     has_served: bool = False  # it has recorded that the clock of `epoch` may start
     is_stopping: bool = False
     is_removed: bool = False  # a launcher has collected the results and deleted the stores

@@ -100,6 +100,13 @@ def _list_optional_hosts(layout: Layout, statuses: list[HostStatus]) -> set[int]
     return set(range(len(statuses))) - node_hosts if is_redundant else set()
 
 
+def _describe_early_exits(process: NodeStatus) -> str:
+    return (
+        f"which has died {process.early_exit_count} times in a row soon after its start, last of "
+        f"{describe_exit_cause(process.exit_cause)}"
+    )
+
+
 def _describe_stall_causes(
     layout: Layout, statuses: list[HostStatus], has_launcher: bool
 ) -> list[str]:
@@ -125,6 +132,8 @@ def _describe_stall_causes(
             )
         elif status.is_coordinator_paused:
             stall_causes.append(f"the coordinator on {host}, which is paused")
+        elif (dead := status.dead_coordinator) and dead.early_exit_count >= BACKOFF_EXIT_COUNT:
+            stall_causes.append(f"the coordinator on {host}, {_describe_early_exits(dead)}")
         elif status.is_mirror_server_paused:
             stall_causes.append(f"the mirror server on {host}, which is paused")
     if problem := next(filter(None, (status.failover_problem for status in statuses)), ""):
@@ -145,10 +154,7 @@ def _describe_stall_causes(
         elif node.early_exit_count >= BACKOFF_EXIT_COUNT and (
             is_dead or node.phase < PHASE_RUNNING
         ):
-            stall_causes.append(
-                f"{layout.describe_node(node.node)}, which has died {node.early_exit_count} times "
-                f"in a row soon after its start, last of {describe_exit_cause(node.exit_cause)}"
-            )
+            stall_causes.append(f"{layout.describe_node(node.node)}, {_describe_early_exits(node)}")
         elif is_dead and (status.is_supervisor_paused or not is_supervised):
             condition = "paused" if status.has_supervisor else "not running"
             stall_causes.append(
@@ -192,7 +198,9 @@ def _describe_blocking_node(layout: Layout, nodes: list[NodeStatus]) -> str:
         node = nodes[node.waiting_for]
         visited.add(node.node)
     activity = PHASE_NAMES[node.phase]
-    if node.phase == PHASE_STARTING:
+    if node.phase == PHASE_STARTING and node.pid and layout.speed is None:
+        activity = "opening its store, or waiting for the checkpoint keepers of all hosts"
+    elif node.phase == PHASE_STARTING:
         activity = "opening its store" if node.pid else "not forked yet"
     elif node.waiting_for == WAITING_FOR_STORE:
         activity = "reopening its store after a scripted crash"

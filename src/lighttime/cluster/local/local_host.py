@@ -105,6 +105,9 @@ class LocalHost:
             table = StatusTable(state.table_path)
             if origin := table.get_row(0)[STATUS_WALL_ORIGIN]:
                 status.elapsed_time = status.sample_time - origin
+            is_dead = inspect_processes and state.coordinator_lock.get_holder() is None
+            if is_dead and state.get_release_path().exists():  # other releases have other rows
+                status.dead_coordinator = table.read_status(len(assignment.layout.node_names) + 1)
             rows = {node.node: table.get_row(node.node) for node in status.nodes}
             status.progress = {
                 node: (row[STATUS_STEP_COUNT], row[STATUS_PLAN_TIME]) for node, row in rows.items()
