@@ -124,6 +124,16 @@ def test_last_host_continues_from_its_own_copies(
     assert count_restores(run.directory) == len(run.plan.nodes)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/restart-count-of-a-moved-node.md"
+)
+def test_restart_of_a_moved_node_is_counted(testbed, scenario_directory):
+    run = finish_without_closing(testbed, scenario_directory, 2, "--payload", "virtual")
+    run.lose_host()
+    run.launcher.wait_for_exit()
+    assert len(read_summary(run.directory)["process_restarts"]) == len(run.plan.nodes)
+
+
 def test_run_that_release_0_1_0_has_told_to_close_reaches_the_end_again(
     testbed, scenario_directory, expected_digest
 ):
