@@ -33,7 +33,6 @@ class Peers:
         self.received[data[0]].append(bytes(data))
 
     def _receive_small_message(self, message):
-        assert len(message) < COPY_LIMIT
         self.batched_count += 1
         self.received[message[0]].append(message)
 

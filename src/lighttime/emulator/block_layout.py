@@ -31,20 +31,17 @@ class BlockLayout:
         self.headers: list[Header] = []
         self.payload_starts: list[int] = []
         self.has_client_payload = False
-        self._block_starts: list[int] = []
+        self._block_starts: list[int] | None = None  # computed for the first partial frame
         self._entries = block.entries
+        self._block_length = block.length
         self._generates_payloads = generates_payloads
-        block_start = payload_start = 0
+        payload_start = 0
         for entry in block.entries:
             header = unpack_header(entry.packed_header)
             is_client = is_client_bundle(header)
             self.has_client_payload = self.has_client_payload or is_client
             self.headers.append(header)
             self.payload_starts.append(payload_start)
-            self._block_starts.append(block_start)
-            block_start += measure_bundles(
-                header.table, entry.encoded_size, entry.first, entry.count
-            )
             if generates_payloads or is_client:
                 payload_start += measure_payloads(header, entry.first, entry.count)
         self.payload_size = payload_start
@@ -59,7 +56,22 @@ class BlockLayout:
                 add_range(ranges, start, end)
         return ranges
 
+    def _compute_block_starts(self) -> list[int]:
+        starts: list[int] = []
+        start = 0
+        for index, entry in enumerate(self._entries):
+            starts.append(start)
+            table = self.headers[index].table
+            start += measure_bundles(table, entry.encoded_size, entry.first, entry.count)
+        return starts
+
     def _map_offset(self, block_offset: int) -> int:
+        if not block_offset:
+            return 0
+        if block_offset == self._block_length:
+            return self.payload_size
+        if self._block_starts is None:
+            self._block_starts = self._compute_block_starts()
         index = bisect_right(self._block_starts, block_offset) - 1
         entry, header = self._entries[index], self.headers[index]
         if not self._generates_payloads and not is_client_bundle(header):

@@ -3,16 +3,19 @@
 from collections.abc import Callable
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.emulator.pattern import generate_payloads, get_pad, locate_payloads
 from lighttime.ledger.schema import LOST_DAMAGED
 from lighttime.protocol.bp.header import Header
-from lighttime.store.interface import Buffer
+from lighttime.store.interface import Store
 
 # Payloads are read in parts that stay in the processor's cache until they are compared.
 _READ_SIZE: Final = 256 << 10
 NO_LOSS: Final = -1
 
 
+@mypyc_attr(acyclic=True)
 class InboundBytes:
     """The bytes of a block from `peer`, or with -1, bytes that are already stored."""
 
@@ -30,21 +33,15 @@ class GeneratedPayloads:
     `on_regeneration` takes the fields of a REGENERATE record.
     """
 
-    def __init__(
-        self,
-        write_range: Callable[[int, Buffer], None],
-        read_range: Callable[[int, int], memoryview],
-        on_regeneration: Callable[[int, int, int], None],
-    ) -> None:
-        self._write_range = write_range
-        self._read_range = read_range
+    def __init__(self, store: Store, on_regeneration: Callable[[int, int, int], None]) -> None:
+        self._store = store
         self._on_regeneration = on_regeneration
         self._pad = get_pad()
         self._pad_view = memoryview(self._pad)
 
     def write_bundles(self, header: Header, first: int, count: int, position: int) -> None:
         for start, end in locate_payloads(header, first, count):
-            self._write_range(position, self._pad_view[start:end])
+            self._store.write_payload(position, self._pad_view[start:end], mirrored=False)
             position += end - start
 
     def verify_bundles(
@@ -73,7 +70,7 @@ class GeneratedPayloads:
         for start, end in pad_ranges:
             while start < end:
                 size = min(end - start, _READ_SIZE)
-                if not self._pad.startswith(self._read_range(position, size), start):
+                if not self._pad.startswith(self._store.copy_payload(position, size), start):
                     return False
                 start += size
                 position += size
@@ -83,7 +80,7 @@ class GeneratedPayloads:
         self, header: Header, first: int, count: int, position: int, gaps: tuple[int, ...]
     ) -> bool:
         expected = b"".join(generate_payloads(header, first, count))
-        data = bytearray(self._read_range(position, len(expected)))
+        data = bytearray(self._store.copy_payload(position, len(expected)))
         for base in range(0, len(data), header.length):
             for index in range(0, len(gaps), 2):
                 gap = slice(base + gaps[index], base + gaps[index + 1])

@@ -9,7 +9,6 @@ import logging
 import weakref
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
-from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -39,11 +38,13 @@ MIN_ZERO_COPY_SIZE: Final = 64_000
 _logger: Final = logging.getLogger(__name__)
 
 
+@mypyc_attr(acyclic=True)
 class Spool(InboundBytes):
     """The extent of an inbound block."""
 
-    def __init__(self, peer: int, position: int, size: int) -> None:
+    def __init__(self, peer: int, session: int, position: int, size: int) -> None:
         super().__init__(peer)
+        self.session = session
         self.position = position
         self.size = size
         self.frame_count = 0  # frames written but not yet processed
@@ -95,7 +96,7 @@ class Outbound:
         end = -1
         for bound in range(0, len(ranges), 2):
             start = ranges[bound]
-            index = bisect_right(self.starts, start) - 1
+            index = bisect_right(self.starts, start) - 1 if start else 0
             while start < ranges[bound + 1]:
                 size = min(ranges[bound + 1], self.starts[index + 1]) - start
                 position = self.positions[index] + start - self.starts[index]
@@ -128,6 +129,7 @@ class Payloads(PayloadPort):
         self._on_regeneration = on_regeneration
         self._generates_payloads = generates_payloads
         self._spools: dict[tuple[int, int], Spool] = {}  # by (peer, session)
+        self._found_spool: Spool | None = None  # an event looks up one spool several times
         self._outbound: dict[int, Outbound] = {}  # by session
         self._closed_outbound: list[Outbound] = []  # still pinned
         self.zero_copy_peers: set[int] = set()  # those whose frames may carry file ranges
@@ -242,7 +244,7 @@ class Payloads(PayloadPort):
             return None
         if layout.has_client_payload and outbound.headers[0].green_length:
             return self._load_green_frame(outbound, frame.pieces)
-        if peer in self.zero_copy_peers and measure_ranges(ranges) >= MIN_ZERO_COPY_SIZE:
+        if measure_ranges(ranges) >= MIN_ZERO_COPY_SIZE and peer in self.zero_copy_peers:
             locations = outbound.locate_ranges(ranges)
             is_contiguous = measure_ranges(ranges) >= MIN_ZERO_COPY_SIZE * len(locations)
             if is_contiguous and not self.store.has_unstored_payloads():
@@ -268,7 +270,7 @@ class Payloads(PayloadPort):
         self, peer: int, session: int, pieces: PayloadPieces, data: memoryview | None
     ) -> None:
         """Write a frame's bytes. `data` is None if the message lacked them."""
-        spool = self._spools.get((peer, session))
+        spool = self._find_spool(peer, session)
         if spool is None:
             spool = self._create_spool(peer, session, pieces.total_size)
         spool.frame_count += 1
@@ -285,7 +287,7 @@ class Payloads(PayloadPort):
         consumed = 0
         for bound in range(0, len(ranges), 2):
             start, end = ranges[bound], ranges[bound + 1]
-            piece = data[consumed : consumed + end - start]
+            piece = data if len(ranges) == 2 else data[consumed : consumed + end - start]
             consumed += end - start
             if pieces.is_mirrored:
                 self._write_new_bytes(spool, start, piece)
@@ -293,7 +295,8 @@ class Payloads(PayloadPort):
                 self.store.write_payload(spool.position + start, piece, mirrored=False)
 
     def finish_frame(self, peer: int, session: int) -> None:
-        spool = self._spools[peer, session]
+        spool = self._find_spool(peer, session)
+        assert spool is not None
         spool.frame_count -= 1
         self._record_regenerations()
         self._discard_if_unused(peer, session, spool)
@@ -405,11 +408,10 @@ class Payloads(PayloadPort):
             self.index.defer_removal(converted, first, count)
 
     def _create_generator(self) -> GeneratedPayloads:
-        write_range = partial(self.store.write_payload, mirrored=False)
-        return GeneratedPayloads(write_range, self.store.copy_payload, self._on_regeneration)
+        return GeneratedPayloads(self.store, self._on_regeneration)
 
     def _create_spool(self, peer: int, session: int, size: int) -> Spool:
-        spool = self._spools[peer, session] = Spool(peer, self.allocate_staging(size), size)
+        spool = self._spools[peer, session] = Spool(peer, session, self.allocate_staging(size), size)
         return spool
 
     def _record_regenerations(self) -> None:
@@ -490,11 +492,15 @@ class Payloads(PayloadPort):
                 self.index.unpin_extent(location.extent_position, location.extent_size)
 
     def _find_spool(self, peer: int, session: int) -> Spool | None:
-        return self._spools.get((peer, session)) if self._spools else None
+        spool = self._found_spool
+        if spool is None or spool.session != session or spool.peer != peer:
+            spool = self._found_spool = self._spools.get((peer, session)) if self._spools else None
+        return spool
 
     def _discard_if_unused(self, peer: int, session: int, spool: Spool) -> None:
         if not spool.frame_count and not spool.is_imported:
             del self._spools[peer, session]
+            self._found_spool = None
             self.index.unpin_extent(spool.position, spool.size)
 
     def _create_fragments(

@@ -120,6 +120,8 @@ class PieceTable:
     def find_overlapping(self, position: int, size: int) -> list[Piece]:
         """Return the pieces that overlap a range, in ascending order."""
         found: list[Piece] = []
+        if not self._pages:
+            return found
         page_index = bisect_left(self._starts, position + size)
         while page_index:
             page_index -= 1

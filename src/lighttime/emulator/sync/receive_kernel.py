@@ -9,7 +9,6 @@ import numpy as np
 from lighttime.emulator.sync.atomics import declare_function, load_uint32, load_word, store_word
 from lighttime.emulator.sync.table import WORD_SIZE
 from lighttime.protocol.numba_kernels import compile_kernel
-from lighttime.transport.connection import COPY_LIMIT
 from lighttime.transport.framing import HEADER_SIZE
 
 # Indexes into the kernel's words. The inputs:
@@ -59,7 +58,7 @@ def read_ready_sockets(words: int) -> bool:
         end += size
         while offset + HEADER_SIZE <= end:
             size = load_uint32(buffer + offset)
-            if size >= COPY_LIMIT or offset + HEADER_SIZE + size > end:
+            if offset + HEADER_SIZE + size > end:
                 break
             offset += HEADER_SIZE + size
         if offset < end or end == capacity:
