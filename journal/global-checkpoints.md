@@ -57,6 +57,11 @@ of the 90 s for a restart on fewer hosts. The share is therefore 2.5%. A kill ju
 restart, and half the period on average. That is about twice the earlier 29 s, and more if a halt exceeds 1.3 s. The nodes' anonymous memory
 did not rise measurably during five halts.
 
+With real payloads on threads, at a load average of 45 to 180, a Halcyon halt took 0.15 to 0.6 s on the disk, and one of 12 `imaging` nodes with
+2.7 GB took 0.4 and 0.6 s. Draining the frames and threads was at most 0.13 s of that. The rest includes syncing the payloads, which
+the run must do anyway. Against 224d6545, a Halcyon day took 15.8, 20.1 and 18.5 s instead of 17.5, 20.0 and 15.8 s, with the same CPU time.
+`imaging` took 11.1 and 15.5 s instead of 10.3 and 12.6 s, with the same number of syncs within a tenth; its one halt explains less than that.
+
 A restore still reads and hashes the node's whole ledger, and a moved node downloads it. That part grows with the run, at the speed of
 the disk or the network.
 

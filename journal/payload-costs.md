@@ -75,7 +75,50 @@ Both paths stay, because deleting either costs some plans more than a tenth.
 | The threads | `products` took 24% longer without them, and Halcyon 9% ([measured earlier](payload-mover.md#results)). |
 | Bytes in frames | 24% to 28% more CPU time on 150 nodes, with nearly twice the context switches: waking two threads costs more than copying 20 kB. Clients, captures, scripted crashes and other hosts also need the bytes in their frames. |
 
-Not built, but the likely single path: keep all bytes in the frames' sockets, and give `PayloadBuffer` the kernel's list of calls. It would run a
-short list itself, and pass only large ranges to one thread. That removes the separate streams and the node limit. It needs the frame socket to splice
-a large message into the file without the main thread. Sending a small block from the copy that verification has just read
-would save up to 3% more.
+### A thread behind the frames
+
+We expected this to be the single path: all bytes stay in the frames' sockets, the main thread receives them into pooled buffers, and one
+thread writes and verifies. `experiments/payload_thread_behind_frames.patch` builds it for runs without failures, with a lead of 64 MB.
+One compiled build ran all three paths in rotation, in tmpfs, at a load average of 50 to 100. Each plan had one digest, and every audit passed.
+
+| Path | Halcyon day: wall time, s | CPU, s | 12 hours of `products`: wall time, s | CPU, s |
+|---|---|---|---|---|
+| Streams and threads | 19.4, 19.1 | 22.3, 24.7 | 17.1, 16.1 | 27.5, 25.0 |
+| Frames and one thread | 23.4, 17.2 | 27.1, 29.4 | 22.3, 17.4 | 35.5, 35.7 |
+| Frames only | 15.9, 17.3 | 24.2, 28.8 | 18.5, 17.0 | 35.7, 31.6 |
+
+The thread was no faster than frames alone, and took 20% and 36% more CPU time than the streams. It was dropped. The likely causes: a sender
+must wait for its own thread before it sends, and the bytes leave the processor's cache between the receive and the write.
+
+The only candidate left is frames alone. In tmpfs it was faster for Halcyon and 6% slower for `products`. On the disk, a Halcyon day took 19.3 and
+23.0 s against 15.8 and 20.1 s, at a load average of 110 to 180. **These wall times cannot resolve a few percent,** and the comparison has not
+been repeated on an idle machine. `_can_use_movers` selects the path, so that needs no build.
+
+## Fewer calls per block
+
+Two hours of 60 `multihomed` nodes had 14,000 blocks of bundles, each with 1.3 writes, 2.8 reads and about 200 calls of the payload code. No function
+stands out. On 150 nodes, a third of the samples above a virtual run were in the kernel, mostly writing, syncing and reading.
+
+Now a frame that covers its whole block needs no offset mapping, an event looks up its spool once, and a message of 16 to 64 kB bypasses the
+event loop. Six hours of 60 nodes, the three variants side by side, three times:
+
+| Payloads | CPU, s | Above virtual |
+|---|---|---|
+| Virtual | 22.4, 24.4, 25.5 | |
+| Real, before | 31.4, 33.0, 34.3 | 9.0, 8.6, 8.8 |
+| Real, after | 30.6, 32.7, 33.3 | 8.2, 8.3, 7.8 |
+
+That is 8% of the payloads' cost and 2% of the run, too little to measure each change alone. It does not close the gap estimated above.
+
+## A slower Halcyon week
+
+On an idle machine, the week took 61.1 s at 28627833 and 65.8 s at 224d6545. **The cause was not found.** Under load, a day took 17.6, 23.3 and
+18.2 s against 17.5, 20.0 and 15.8 s. Two days, side by side, did nearly the same work:
+
+| Commit | CPU, s | Disk requests | Syncs | Payload writes | Peak of the files, GB |
+|---|---|---|---|---|---|
+| 28627833 | 53.2 | 28,400 | 3,130 | 137,000 | 4.8 |
+| 224d6545 | 50.7 | 29,300 | 2,900 | 133,000 | 5.1 |
+
+Nine nodes poll for the same time in both, and use neither dispatch slots nor a heap template. The later files were larger in three of four pairs, by
+up to 13%, and this VM supplies new pages slowly; 0.3 GB would explain about 1 s. The lead in bytes was not tested alone.
