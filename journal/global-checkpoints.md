@@ -58,9 +58,10 @@ restart, and half the period on average. That is about twice the earlier 29 s, a
 did not rise measurably during five halts.
 
 With real payloads on threads, at a load average of 45 to 180, a Halcyon halt took 0.15 to 0.6 s on the disk, and one of 12 `imaging` nodes with
-2.7 GB took 0.4 and 0.6 s. Draining the frames and threads was at most 0.13 s of that. The rest includes syncing the payloads, which
+2.7 GB took 0.07 to 0.6 s. Draining the frames and threads was at most 0.13 s of that. The rest includes syncing the payloads, which
 the run must do anyway. Against 224d6545, a Halcyon day took 15.8, 20.1 and 18.5 s instead of 17.5, 20.0 and 15.8 s, with the same CPU time.
-`imaging` took 11.1 and 15.5 s instead of 10.3 and 12.6 s, with the same number of syncs within a tenth; its one halt explains less than that.
+`imaging` took 11.1 to 15.5 s instead of 10.1 to 20.2 s, and was slower in four of five pairs. With checkpoints disabled it took 11.6 to 17.9 s,
+so the halts are not shown to be the cause. No loss was identified, but this noise would hide one of 10%.
 
 A restore still reads and hashes the node's whole ledger, and a moved node downloads it. That part grows with the run, at the speed of
 the disk or the network.

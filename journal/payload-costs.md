@@ -96,7 +96,7 @@ been repeated on an idle machine. `_can_use_movers` selects the path, so that ne
 
 ## Fewer calls per block
 
-Two hours of 60 `multihomed` nodes had 14,000 blocks of bundles, each with 1.3 writes, 2.8 reads and about 200 calls of the payload code. No function
+Two hours of 60 `multihomed` nodes had 14,000 blocks of bundles, each with 1.3 writes, 2.8 reads and about 180 calls of the payload code. No function
 stands out. On 150 nodes, a third of the samples above a virtual run were in the kernel, mostly writing, syncing and reading.
 
 Now a frame that covers its whole block needs no offset mapping, an event looks up its spool once, and a message of 16 to 64 kB bypasses the
@@ -120,5 +120,5 @@ On an idle machine, the week took 61.1 s at 28627833 and 65.8 s at 224d6545. **T
 | 28627833 | 53.2 | 28,400 | 3,130 | 137,000 | 4.8 |
 | 224d6545 | 50.7 | 29,300 | 2,900 | 133,000 | 5.1 |
 
-Nine nodes poll for the same time in both, and use neither dispatch slots nor a heap template. The later files were larger in three of four pairs, by
-up to 13%, and this VM supplies new pages slowly; 0.3 GB would explain about 1 s. The lead in bytes was not tested alone.
+Nine nodes poll for the same time in both, and use neither dispatch slots nor a heap template. The later files were 0% to 13% larger in four pairs,
+and this VM supplies new pages slowly; 0.3 GB would explain about 1 s. The lead in bytes was not tested alone.
