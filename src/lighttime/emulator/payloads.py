@@ -411,7 +411,8 @@ class Payloads(PayloadPort):
         return GeneratedPayloads(self.store, self._on_regeneration)
 
     def _create_spool(self, peer: int, session: int, size: int) -> Spool:
-        spool = self._spools[peer, session] = Spool(peer, session, self.allocate_staging(size), size)
+        position = self.allocate_staging(size)
+        spool = self._spools[peer, session] = Spool(peer, session, position, size)
         return spool
 
     def _record_regenerations(self) -> None:
