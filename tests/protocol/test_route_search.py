@@ -138,7 +138,7 @@ def test_cost_tables_change_no_earliest_arrival_or_hop_count(min_entry_count):
 def search_with_small_workspace(plan):
     """Search from node 0 to node 2 with eight labels."""
     tables = graph.build_graph_tables(plan, plan.contacts.rate)
-    arrays = [tables[name] for name in ("windows", "links", "nodes", "outbound")]
+    arrays = [tables[name] for name in ("windows", "links", "nodes", "outbound", "inbound")]
     arrays += [np.empty((2, 0), np.int64), np.empty((0, 2), np.int64)]
     inputs = (*map(graph.view_read_only, arrays), NO_TABLE)
     workspaces = np.empty((8, WORKSPACE_WIDTH), np.int64), np.empty(100, np.int64)

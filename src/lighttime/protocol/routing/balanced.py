@@ -1,6 +1,6 @@
 """The `balanced` router: what all plans of one node's classes share."""
 
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 
@@ -32,7 +32,7 @@ class BalancedRouter(Router):
         self.neighbors = neighbors
         self.clock: Context | None = None  # set by the forwarder
         self.plan_end: int = plan.end
-        self.losses = plan.contacts.loss
+        self.losses: memoryview[Any] = plan.contacts.loss.data
         self.segment_size: int = settings.ltp.segment_size
         self.search = RouteSearch(tables, settings.processing_delay)
         # On a congested plan, it finds only capacity that the forecast leaves spare.
@@ -66,7 +66,7 @@ class BalancedRouter(Router):
         segment_size = min(self.segment_size, bundle_size)
         if segment_size > REFERENCE_SEGMENT_SIZE:
             for hop in route.hops:
-                loss: float = self.losses.item(hop.first_row)
+                loss: float = self.losses[hop.first_row]
                 intact_share = max(_MIN_INTACT_SHARE, 1.0 - scale_loss(loss, segment_size))
                 hop.flow_time = max(hop.flow_time, hop.byte_time * (1.0 - loss) / intact_share)
                 route.byte_time = max(route.byte_time, hop.flow_time)
@@ -106,8 +106,9 @@ class BalancedRouter(Router):
                 if not self.outages.list_outages(cached):
                     del self._inbound_keys[cached]
             keys = self._inbound_keys[receiver] = {}
+            senders = self._plan.link_source.data
             for link in self._plan.get_inbound_links(receiver):
-                sender: int = self._plan.link_source.item(link)
+                sender: int = senders[link]
                 keys.setdefault(sender, []).append(self.search.get_link_key(link))
         return keys
 

@@ -355,7 +355,7 @@ class ClassPlan:
         route.quota, route.latency = quota, whole_route.latency
         if router.is_overloaded:  # other bundles can use the quota, and have time for a repair
             for later in whole_route.hops[1:]:
-                arrival += 2 * later.latency if router.losses.item(later.first_row) else 0
+                arrival += 2 * later.latency if router.losses[later.first_row] else 0
         route.onward_limit = whole_route.find_departure_limit(bundle.encoded_size)
         # Relays send bundles with deadlines ahead of the traffic that delays the quota's arrival.
         arrival = arrival if self._has_deadlines else max(arrival, quota.arrival)

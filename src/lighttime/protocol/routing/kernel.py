@@ -12,7 +12,9 @@ from lighttime.protocol.routing.graph import (
     BYTE_TIME,
     DELAY,
     END,
+    FIRST_ROW,
     FULL_TIME,
+    INBOUND_OFFSET,
     IS_TRANSIT,
     LINK,
     LINK_OFFSET,
@@ -119,11 +121,49 @@ def _prefetch_window(windows: IntArray, cost_table: IntArray, receiver: int, win
 
 
 @compile_borrowing_kernel
+def _find_first_arrival(
+    windows: IntArray,
+    nodes: IntArray,
+    inbound: IntArray,
+    ready_times: IntArray,
+    receiver: int,
+    region: int,
+    time: int,
+    deadline: int,
+) -> int:
+    """Return the earliest arrival at `receiver` over one window from `region`, or from any if -1.
+
+    The result respects `ready_times`, excludes the processing delay, and is at most `deadline`.
+    """
+    time = max(time, _get_ready_time(ready_times, -1 - 2 * receiver))
+    first_row, end_row = nodes[INBOUND_OFFSET, receiver], nodes[INBOUND_OFFSET, receiver + 1]
+    cursor = find_first_above(inbound, first_row, end_row, time)
+    open_row, arrival = cursor - 1, deadline
+    while time < arrival:
+        while open_row >= first_row and inbound[open_row, END] <= time:
+            open_row = inbound[open_row, SKIP]
+        if open_row >= first_row:
+            row, open_row = open_row, open_row - 1
+        elif cursor < end_row and inbound[cursor, START] < arrival:
+            row, cursor = cursor, cursor + 1
+        else:
+            break
+        if region < 0 or nodes[REGION, inbound[row, PEER]] == region:
+            window, departure = inbound[row, WINDOW], max(time, inbound[row, START])
+            for key in (window, windows.shape[1] + windows[LINK, window]):
+                departure = max(departure, _get_ready_time(ready_times, key))
+            if departure < inbound[row, END]:
+                arrival = min(arrival, departure + inbound[row, DELAY])
+    return arrival
+
+
+@compile_borrowing_kernel
 def search_route(
     windows: IntArray,
     links: IntArray,
     nodes: IntArray,
     outbound: IntArray,
+    inbound: IntArray,
     forecast: IntArray,
     ready_times: IntArray,
     cost_table: IntArray,
@@ -157,6 +197,23 @@ def search_route(
     discount = hop_cost // _DISCOUNT_DIVISOR
     entries = outbound[_get_border(nodes, outbound, nodes[REGION, destination], 2), PEER]
     goal = NEVER - 1  # the least cost of a label at the destination
+    # `cost_table` knows no restrictions, so they raise its bounds for the last hop of all routes,
+    # and for the hop that leaves the source's region.
+    source_region = nodes[REGION, source]
+    min_cost = min_exit_cost = 0
+    if is_restricted and len(cost_table):
+        graph = windows, nodes, inbound, ready_times
+        arrival = _find_first_arrival(*graph, destination, -1, start_time, deadline)
+        min_cost = min_exit_cost = arrival + processing_delay + hop_cost
+        if source_region != nodes[REGION, destination]:
+            exit_cost = NEVER
+            for peer in outbound[_get_border(nodes, outbound, source_region, 0), PEER]:
+                arrival = _find_first_arrival(*graph, peer, source_region, start_time, deadline)
+                cost = arrival = arrival + processing_delay
+                if peer != destination:
+                    cost = estimate_cost(cost_table, peer, nodes[REGION, peer], arrival, hop_cost)
+                exit_cost = min(exit_cost, cost)
+            min_exit_cost = max(min_cost, exit_cost + hop_cost)
     # Element 2 * node is the node's last settled label, and the next one its cheapest label.
     for index in range(len(node_labels)):
         node_labels[index] = -1
@@ -177,6 +234,8 @@ def search_route(
                 hop_count, ancestor = hop_count + 1, labels[ancestor, _PARENT]
             for index in range(hop_count - 1, -1, -1):
                 node_labels[index], label = labels[label, _INBOUND], labels[label, _PARENT]
+                for field in (START, END, DELAY, FIRST_ROW):  # which the caller reads next
+                    prefetch_item(windows, field * windows.shape[1] + node_labels[index])
             return time, hop_count
         first_row, end_row = nodes[OUTBOUND_OFFSET, node], nodes[OUTBOUND_OFFSET, node + 1]
         cursor, open_row = labels[label, _CURSOR], -1
@@ -229,7 +288,8 @@ def search_route(
                 if cursor == end_row or outbound[cursor, START] > last_departure:
                     break
                 row, departure = cursor, outbound[cursor, START]
-                cost = estimate_cost(cost_table, node, nodes[REGION, node], departure, hop_cost)
+                cost = estimate_cost(cost_table, node, region, departure, hop_cost)
+                cost = max(cost, min_exit_cost if region == source_region else min_cost)
                 if cost >= NEVER or cost + penalty - discount > goal:
                     break
                 labels[label, _COST] = cost + penalty - discount
@@ -275,9 +335,9 @@ def search_route(
             if hop_cost > MIN_HOP_COST:
                 next_penalty += airtime + hop_cost * (slack < _MIN_SLACK + airtime)
             if receiver != destination:
-                cost = estimate_cost(
-                    cost_table, receiver, nodes[REGION, receiver], arrival, hop_cost
-                )
+                next_region = nodes[REGION, receiver]
+                cost = estimate_cost(cost_table, receiver, next_region, arrival, hop_cost)
+                cost = max(cost, min_exit_cost if next_region == source_region else min_cost)
             cost += next_penalty
             cheapest = node_labels[2 * receiver + 1]
             if cost > goal or arrival > deadline:

@@ -14,25 +14,47 @@ _ONWARD_MARGIN_LATENCIES: Final = 4  # two round trips on each later hop
 
 
 class _OutboundWindow(GraphWindow):
-    """`arrival` is the earliest at `destination`, and `onward_latency` that of the later hops."""
+    """`arrival` is that of a route to `destination`, and `onward_latency` that of its later hops.
+
+    A search for the earliest route has no cost table, and explores most of a large plan. Such a
+    plan's route is therefore the cheapest one, until `can_arrive` needs the earliest.
+    """
 
     def __init__(self, router: BalancedRouter, index: int, destination: int, now: int) -> None:
         search = router.search
         super().__init__(search, index)
-        self.loss: float = router.losses.item(self.first_row)
-        self.arrival = max(now, self.start) + self.latency
+        self.loss: float = router.losses[self.first_row]
+        self.arrival = self._ready_time = max(now, self.start) + self.latency
         self.onward_latency = 0
+        self._destination = destination
+        self._hop_cost = graph.MIN_HOP_COST  # of the search for `arrival`
         if self.receiver == destination:
             return
         if not search.nodes.item(graph.IS_TRANSIT, self.receiver):
             self.arrival = NEVER
             return
+        if search.tables.cost_tables is not None:
+            self._hop_cost = router.hop_costs[0]
+        self._search_route(router, now)
+
+    def can_arrive(self, router: BalancedRouter, now: int, expiry: int, latency_count: int) -> bool:
+        """Return whether it arrives `latency_count` times `onward_latency` before `expiry`."""
+        while self.arrival + latency_count * self.onward_latency > expiry:
+            if self._hop_cost == graph.MIN_HOP_COST or self._ready_time > expiry:
+                return False
+            self._hop_cost = graph.MIN_HOP_COST
+            self._search_route(router, now)
+        return True
+
+    def _search_route(self, router: BalancedRouter, now: int) -> None:
+        search = router.search
         self.arrival, windows = search.find_route(
             self.receiver,
-            destination,
-            self.arrival,
+            self._destination,
+            self._ready_time,
             ready_times={get_node_key(router.node): NEVER},
-            lookahead=self.arrival - now,
+            hop_cost=self._hop_cost,
+            lookahead=self._ready_time - now,
         )
         self.onward_latency = sum([GraphWindow(search, window).latency for window in windows])
 
@@ -92,16 +114,19 @@ class OutboundCapacity:
         and each link's last round trip carries the copies that such a product needs.
         """
         router, volume = self._router, 0.0
+        latency_count = _ONWARD_MARGIN_LATENCIES if product_size else 0
         for windows in self._links:
             peer = windows[0].receiver
             start = max(self._now, router.neighbors[peer].block_end)
             start = max(start, router.outages.get_resume_time(router.node, peer))
             repair_limit = NEVER  # for a first transmission on this link
             for window in windows:
-                margin = _ONWARD_MARGIN_LATENCIES * window.onward_latency if product_size else 0
+                if not window.can_arrive(router, self._now, expiry, latency_count):
+                    continue
+                margin = latency_count * window.onward_latency
                 first = max(start, window.start)
                 end = min(window.end, expiry - window.latency - window.onward_latency - margin)
-                if window.arrival + margin > expiry or end <= first:
+                if end <= first:
                     continue
                 if repair_limit == NEVER:
                     repair_limit = end - 2 * window.latency

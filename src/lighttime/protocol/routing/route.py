@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from bisect import bisect_left
 from typing import Final
 
 from mypy_extensions import mypyc_attr
@@ -9,7 +10,6 @@ from mypy_extensions import mypyc_attr
 from lighttime.plan.constants import MILLISECOND, NEVER, UNLIMITED
 from lighttime.plan.model import IntArray
 from lighttime.protocol.custody.holdings import BundleRange
-from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.quotas import Quota
 from lighttime.protocol.routing.search import RouteSearch, get_node_key
 from lighttime.protocol.routing.window import GraphWindow
@@ -29,7 +29,7 @@ class RouteHop(GraphWindow):
         self.sender = sender
         self.window = window
         self.link_key = search.get_link_key(self.link)
-        self.storage: int = search.nodes.item(graph.STORAGE, self.receiver)
+        self.storage: int = search.tables.storages[self.receiver]
         self.flow_time = self.byte_time  # per byte of a long stream, which a small relay slows
         self.ready_time = 0  # of the bundle at the sender
         self.departure = 0
@@ -281,7 +281,10 @@ class WindowLoads:
 
     def __init__(self, node: int = -1, transit_load: IntArray | None = None) -> None:
         self._node = node
-        self._transit_load = transit_load
+        # The rows of `transit_load` with each column's relay, previous hop and source.
+        self._transit_rows: list[memoryview] = []
+        if transit_load is not None:
+            self._transit_rows = [transit_load[row].data for row in (0, 2, 6)]
         self._shared_relays: dict[int, bool] = {}
         self.windows: dict[int, WindowLoad] = {}
         self.displaced: list[Volume] = []
@@ -289,11 +292,12 @@ class WindowLoads:
 
     def is_shared_relay(self, relay: int) -> bool:
         """Return whether the forecast has traffic at `relay` that does not come from this node."""
-        table, node = self._transit_load, self._node
-        if table is not None and relay not in self._shared_relays:
-            start, end = table[0].searchsorted([relay, relay + 1])
-            _, _, previous_hops, _, _, _, sources = table[:, start:end]
-            self._shared_relays[relay] = bool(((previous_hops != node) & (sources != node)).any())
+        if self._transit_rows and relay not in self._shared_relays:
+            relays, previous_hops, sources = self._transit_rows
+            index, end = bisect_left(relays, relay), bisect_left(relays, relay + 1)
+            while index < end and self._node in (previous_hops[index], sources[index]):
+                index += 1
+            self._shared_relays[relay] = index < end
         return self._shared_relays.get(relay, False)
 
     def book_volume(self, now: int, volume: Volume) -> None:

@@ -390,7 +390,7 @@ class RouteFinder:
         late_time = self.now
         risk, window = 0.0, -1
         for hop in route.hops:
-            latency_count = _REPAIR_LATENCIES if router.losses.item(hop.first_row) else 0
+            latency_count = _REPAIR_LATENCIES if router.losses[hop.first_row] else 0
             late_time = max(late_time, hop.departure) + latency_count * hop.latency
             late_time += 2 * hop.compute_flow_time(size) + _HOP_MARGIN
             if late_time > hop.get_pass_end():
@@ -424,14 +424,14 @@ class RouteFinder:
         router = self.router
         windows, index = router.search.windows, hop.window + 1
         unit_size = min(router.segment_size, REFERENCE_SEGMENT_SIZE)
-        loss_count = router.losses.item(hop.first_row) * size / unit_size
+        loss_count = router.losses[hop.first_row] * size / unit_size
         if hop.latency <= MAX_SHORT_DELAY or loss_count < _MIN_LOSS_COUNT:
             return hop.end
         if index == router.search.links.item(WINDOW_OFFSET, windows.item(LINK, hop.window) + 1):
             return hop.end
         end: int = windows.item(END, index)
         # A detour may cost the deadline, so that window counts as a route if one repair suffices.
-        residual_count = loss_count * router.losses.item(hop.first_row)
+        residual_count = loss_count * router.losses[hop.first_row]
         if self.has_deadlines and residual_count < _MAX_RESIDUAL and end + hop.latency <= expiry:
             return min(end, windows.item(START, index) + _REPAIR_LATENCIES * hop.latency)
         return end

@@ -10,8 +10,9 @@ from mypy_extensions import mypyc_attr
 
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER
 from lighttime.plan.model import IntArray
+from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.cost_tables import MAX_LOOKAHEAD, NO_TABLE, CostTables
-from lighttime.protocol.routing.graph import LINK, MIN_HOP_COST, RECEIVER, view_read_only
+from lighttime.protocol.routing.graph import MIN_HOP_COST, view_read_only
 from lighttime.protocol.routing.kernel import search_route
 from lighttime.protocol.routing.primitives import WORKSPACE_FULL, WORKSPACE_WIDTH
 
@@ -67,7 +68,19 @@ class SearchTables:
         self.links = view_read_only(tables["links"])
         self.nodes = view_read_only(tables["nodes"])
         self.outbound = view_read_only(tables["outbound"])
+        self.inbound = view_read_only(tables["inbound"])
         self.node_labels = np.empty(2 * self.nodes.shape[1], dtype=np.int64)
+        # Their items are read without a call into NumPy.
+        self.route_windows = self.node_labels.data
+        self.starts = self.windows[graph.START].data
+        self.ends = self.windows[graph.END].data
+        self.rates = self.windows[graph.RATE].data
+        self.delays = self.windows[graph.DELAY].data
+        self.window_links = self.windows[graph.LINK].data
+        self.first_rows = self.windows[graph.FIRST_ROW].data
+        self.tails = self.windows[graph.TAIL].data
+        self.receivers = self.links[graph.RECEIVER].data
+        self.storages = self.nodes[graph.STORAGE].data
         self.cost_tables = CostTables(tables, processing_delay) if "targets" in tables else None
         self.user_count = 0
 
@@ -92,7 +105,7 @@ class RouteSearch:
     def __init__(
         self, tables: dict[str, IntArray], processing_delay: int, uses_forecast: bool = False
     ) -> None:
-        self._shared = shared = _get_search_tables(tables, processing_delay)
+        self.tables = shared = _get_search_tables(tables, processing_delay)
         self.windows = shared.windows
         self.links = shared.links
         self.nodes = shared.nodes
@@ -123,7 +136,7 @@ class RouteSearch:
         restrictions = _NO_RESTRICTIONS
         if ready_times:
             restrictions = _encode_restrictions(ready_times)
-        shared = self._shared
+        shared = self.tables
         cost_tables, workspace = shared.cost_tables, _WORKSPACE
         table: IntArray = NO_TABLE
         position, is_distant = 0, lookahead > MAX_LOOKAHEAD
@@ -135,6 +148,7 @@ class RouteSearch:
                 self.links,
                 self.nodes,
                 shared.outbound,
+                shared.inbound,
                 self.forecast,
                 restrictions,
                 table,
@@ -153,7 +167,7 @@ class RouteSearch:
             if position and cost_tables is not None and not cost_tables.ring.is_intact(position):
                 continue
             if hop_count != WORKSPACE_FULL:
-                return arrival, shared.node_labels[:hop_count].tolist()
+                return arrival, [shared.route_windows[index] for index in range(hop_count)]
             workspace = np.empty((8 * len(workspace), WORKSPACE_WIDTH), dtype=np.int64)
 
     def find_first_hop(
@@ -176,7 +190,8 @@ class RouteSearch:
         return self.find_route(source, destination, time, ready_times=ready_times)[0]
 
     def get_receiver(self, window: int) -> int:
-        return self.links.item(RECEIVER, self.windows.item(LINK, window))
+        receiver: int = self.tables.receivers[self.tables.window_links[window]]
+        return receiver
 
     def get_link_key(self, link: int) -> int:
         """Return the key of `ready_times` that restricts `link`."""

@@ -20,6 +20,7 @@ class Window(GraphWindow):
     def __init__(self, search: RouteSearch, index: int) -> None:
         super().__init__(search, index)
         self.index = index
+        self.position: int = search.windows.item(graph.POSITION, index)
         self.volume = int((self.end - self.start) / self.byte_time)
         self.booked = [0] * CONTROL  # bytes at each priority or a higher one
         # When the bookings are sent, by priority. Kept only for parallel links, because a

@@ -1,5 +1,7 @@
 """One window of the contact graph, decoded from the search's tables."""
 
+from typing import Any
+
 from mypy_extensions import mypyc_attr
 
 from lighttime.protocol.routing import graph
@@ -9,14 +11,14 @@ from lighttime.protocol.routing.search import RouteSearch
 @mypyc_attr(acyclic=True)
 class GraphWindow:
     def __init__(self, search: RouteSearch, index: int) -> None:
-        fields: list[int] = search.windows[:, index].tolist()
-        self.start = fields[graph.START]
-        self.end = fields[graph.END]
-        self.link = fields[graph.LINK]
-        self.first_row = fields[graph.FIRST_ROW]
-        self.position = fields[graph.POSITION]
-        self.tail = fields[graph.TAIL]
-        self.byte_time: float = graph.BYTE_TIME / fields[graph.RATE]
-        self.delay = fields[graph.DELAY]
-        self.latency = self.delay + search.processing_delay
-        self.receiver: int = search.links.item(graph.RECEIVER, self.link)
+        tables = search.tables
+        key: Any = index  # compiled code boxes it only once
+        self.start: int = tables.starts[key]
+        self.end: int = tables.ends[key]
+        self.link: int = tables.window_links[key]
+        self.first_row: int = tables.first_rows[key]
+        self.tail: int = tables.tails[key]
+        self.byte_time: float = graph.BYTE_TIME / tables.rates[key]
+        self.delay: int = tables.delays[key]
+        self.latency: int = self.delay + search.processing_delay
+        self.receiver: int = tables.receivers[self.link]
