@@ -127,20 +127,26 @@ def test_cost_tables_change_no_earliest_arrival_or_hop_count(min_entry_count):
         unguided = RouteSearch(tables, SECOND)
         for node_pair in itertools.product(range(len(plan.nodes)), repeat=2):
             time, size = random.randrange(ends.max() // 2), random.choice((0, 1000))
-            keys = random.sample(range(-2 * len(plan.nodes), len(ends)), random.choice((0, 8)))
+            keys = range(-2 * len(plan.nodes), guided.get_link_key(len(plan.link_source)))
+            keys = random.sample(keys, random.choice((0, 8, len(keys) // 2)))
             ready_times = {key: random.randrange(ends.max()) for key in keys}
-            arguments = (*node_pair, time, size, 0, random.choice((1, 3)), ready_times)
+            deadline = random.choice((NEVER, random.randrange(ends.max())))
+            arguments = (*node_pair, time, size, 0, random.choice((1, 3)), ready_times, 1, deadline)
             arrival, rows = guided.find_route(*arguments)
             expected_arrival, expected_rows = unguided.find_route(*arguments)
             assert (arrival, len(rows)) == (expected_arrival, len(expected_rows))
 
 
-def search_with_small_workspace(plan):
-    """Search from node 0 to node 2 with eight labels."""
+def search_with_small_workspace(plan, ready_times=None):
+    """Search from node 0 to node 2 with eight labels and, with `ready_times`, a cost table."""
     tables = graph.build_graph_tables(plan, plan.contacts.rate)
     arrays = [tables[name] for name in ("windows", "links", "nodes", "outbound", "inbound")]
-    arrays += [np.empty((2, 0), np.int64), np.empty((0, 2), np.int64)]
-    inputs = (*map(graph.view_read_only, arrays), NO_TABLE)
+    arrays += [np.empty((2, 0), np.int64), _encode_restrictions(ready_times or {})]
+    table = NO_TABLE
+    if ready_times:
+        cost_tables = CostTables(add_cost_tables(tables, 1, 999 * SECOND, [0]), SECOND)
+        table, _ = cost_tables.get_table(2, 1, 0)
+    inputs = (*map(graph.view_read_only, arrays), table)
     workspaces = np.empty((8, WORKSPACE_WIDTH), np.int64), np.empty(100, np.int64)
     return search_route(*inputs, *workspaces, 0, 2, 0, NEVER, 0, 0, ALL_LINK_TYPES, SECOND, 1)
 
@@ -171,6 +177,18 @@ def test_search_explores_its_region_only_if_that_can_improve_on_a_gateway(gatewa
     expected = (0, WORKSPACE_FULL) if has_shortcut else (943 * SECOND, 2)
     assert search_with_small_workspace(plan) == expected
     assert make_search(plan).find_route(0, 2, 0)[0] == (841 if has_shortcut else 943) * SECOND
+
+
+@pytest.mark.parametrize(("delayed_node", "delay", "arrival"), [(2, 0, 502), (1, 40, 543)])
+def test_delayed_destination_or_exit_bounds_the_search(delayed_node, delay, arrival):
+    """Every node of the chain has a link to "b", and the workspace cannot hold them all."""
+    chain = ["a", *(f"r{index}" for index in range(20))]
+    contacts = [(*pair, 0, 999) for pair in itertools.pairwise(chain)]
+    contacts += [(node, "b", 0, 999, 8000, delay) for node in chain]
+    contacts.append(("b", "c", 0, 999))
+    plan = make_scenario(contacts, nodes=["a", "b", "c", *chain[1:]]).plan
+    ready_times = {get_node_key(delayed_node): 500 * SECOND}
+    assert search_with_small_workspace(plan, ready_times) == (arrival * SECOND, 2)
 
 
 def test_ties_prefer_the_latest_termination_then_the_lowest_next_hop():

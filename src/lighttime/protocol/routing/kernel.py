@@ -133,18 +133,19 @@ def _find_first_arrival(
 ) -> int:
     """Return the earliest arrival at `receiver` over one window from `region`, or from any if -1.
 
-    The result respects `ready_times`, excludes the processing delay, and is at most `deadline`.
+    The result respects `ready_times` and excludes the processing delay. Without an arrival by
+    `deadline`, it is NEVER.
     """
     time = max(time, _get_ready_time(ready_times, -1 - 2 * receiver))
     first_row, end_row = nodes[INBOUND_OFFSET, receiver], nodes[INBOUND_OFFSET, receiver + 1]
     cursor = find_first_above(inbound, first_row, end_row, time)
-    open_row, arrival = cursor - 1, deadline
-    while time < arrival:
+    open_row, arrival = cursor - 1, NEVER
+    while time < arrival and time <= deadline:
         while open_row >= first_row and inbound[open_row, END] <= time:
             open_row = inbound[open_row, SKIP]
         if open_row >= first_row:
             row, open_row = open_row, open_row - 1
-        elif cursor < end_row and inbound[cursor, START] < arrival:
+        elif cursor < end_row and inbound[cursor, START] <= min(arrival, deadline):
             row, cursor = cursor, cursor + 1
         else:
             break
@@ -152,7 +153,7 @@ def _find_first_arrival(
             window, departure = inbound[row, WINDOW], max(time, inbound[row, START])
             for key in (window, windows.shape[1] + windows[LINK, window]):
                 departure = max(departure, _get_ready_time(ready_times, key))
-            if departure < inbound[row, END]:
+            if departure < inbound[row, END] and departure + inbound[row, DELAY] <= deadline:
                 arrival = min(arrival, departure + inbound[row, DELAY])
     return arrival
 

@@ -1,0 +1,27 @@
+"""The volume that can leave a node in time, on plans with and without cost tables."""
+
+import pytest
+
+from lighttime.plan.constants import NEVER, SECOND
+from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
+from tests.support.class_plans import ClassPlanner
+from tests.support.scenarios import make_run_config
+
+
+def measure_volumes(idle_node_count, expiries):
+    """From "b", the cheapest route to "c" arrives after 100 s, and the earliest after 10 s."""
+    contacts = [("b", "c", 100, 999), *((*pair, 0, 999) for pair in ("ab", "bd", "de", "ec"))]
+    nodes = [*"abcde", *(f"idle{index}" for index in range(idle_node_count))]
+    run_config = make_run_config(contacts, nodes=nodes)
+    assert ("targets" in run_config.routing_tables) == (idle_node_count > 0)
+    router = ClassPlanner(run_config, 0, 2).get_router()
+    capacity = OutboundCapacity(router, 2)
+    capacity.load_windows(0, NEVER)
+    return [capacity.measure_volume(expiry * SECOND) for expiry in expiries]
+
+
+@pytest.mark.parametrize(("expiry", "has_volume"), [(5, False), (50, True)])
+def test_volume_uses_the_earliest_route_if_the_cheapest_is_late(expiry, has_volume):
+    volumes = measure_volumes(40, [expiry])
+    assert volumes == measure_volumes(0, [expiry])
+    assert (volumes[0] > 0) == has_volume
