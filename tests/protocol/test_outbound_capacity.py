@@ -3,8 +3,9 @@
 import pytest
 
 from lighttime.plan.constants import NEVER, SECOND
+from lighttime.protocol.routing.balanced import BalancedRouter
+from lighttime.protocol.routing.interface import NeighborState, RouterContext
 from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
-from tests.support.class_plans import ClassPlanner
 from tests.support.scenarios import make_run_config
 
 
@@ -13,8 +14,11 @@ def measure_volumes(idle_node_count, expiries):
     contacts = [("b", "c", 100, 999), *((*pair, 0, 999) for pair in ("ab", "bd", "de", "ec"))]
     nodes = [*"abcde", *(f"idle{index}" for index in range(idle_node_count))]
     run_config = make_run_config(contacts, nodes=nodes)
-    assert ("targets" in run_config.routing_tables) == (idle_node_count > 0)
-    router = ClassPlanner(run_config, 0, 2).get_router()
+    plan, tables = run_config.plan, run_config.routing_tables
+    assert ("targets" in tables) == (idle_node_count > 0)
+    router = BalancedRouter(
+        RouterContext(plan, run_config.settings, tables, 0, {1: NeighborState()})
+    )
     capacity = OutboundCapacity(router, 2)
     capacity.load_windows(0, NEVER)
     return [capacity.measure_volume(expiry * SECOND) for expiry in expiries]

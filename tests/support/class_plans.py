@@ -21,9 +21,6 @@ class ClassPlanner:
         self._agent = Agent(self._context, Journal({}), {}, None, run_config.routing_tables, None)
         self._destination = destination
 
-    def get_router(self):
-        return self._agent.forwarder.router
-
     def get_state(self, peer):
         return self._agent.forwarder.get_hop(peer).state
 
