@@ -18,7 +18,7 @@ over plan seconds, of the slowest node's time in-process, in plan hours 1.5 to 2
 | Critical path, s | 1.35; 1.91 | 2.49; 2.28 | 0.96 |
 | Of that, the search kernel | 0.46; 0.85 | 0.92; 0.70 | 0.24 |
 
-Wrong guess: that routing is most of a relay's work. Plans are 16% to 19% of the samples, and the kernel 8% to 18% of the events' time. The median search takes
+Wrong guess: that routing is most of a relay's work. Plans without their kernel are 16% to 19% of the samples, and the kernel is 8% to 18% of the events' time. The median search takes
 6 to 19 µs. On node processes, `perf` gives the kernel 5% of `constellation`, and at most 16% of the three busiest nodes of `mars-relay`. Three kinds of slow search remain:
 
 | Kind | Critical path, s per plan hour |
@@ -41,7 +41,7 @@ The changes were timed on node processes only together. Plan hours 1.2 to 2.4, a
 |---|---|---|---|---|
 | `mars-relay` 401 | 5.88, 6.15, 6.31 | 5.48, 5.48, 5.68 | 29.9, 30.9, 31.9 | 29.6, 28.7, 30.5 |
 | `constellation` 301 | 8.10, 7.07, 7.42 | 6.79, 6.79, 6.94 | 45.4, 44.2, 45.5 | 41.2, 41.5, 42.8 |
-MULTIHOMED
+| `multihomed` 401 | 4.77, 5.01, 5.21 | 4.67, 4.81, 5.17 | 26.3, 26.8, 27.6 | 25.6, 25.9, 24.6 |
 
 These plans were also used for development. On `mars-relay` 301, whose sampled hour has few delayed exits, the critical path in-process did not change.
 
