@@ -172,6 +172,36 @@ def test_date_and_time_cells_are_combined(tmp_path):
     assert (list_rows(contacts), contacts.epoch) == (list_rows(expected), expected.epoch)
 
 
+@pytest.mark.parametrize("number_format", ["hh:mm", "h:mm:ss AM/PM", "[h]:mm:ss"])
+@pytest.mark.parametrize("end_hours", [24, 24.5, 25.5])
+def test_end_cell_past_midnight_is_on_the_next_day(tmp_path, number_format, end_hours):
+    rows = [["Date", "From", "To", "Start", "End", "Rate (bit/s)", "OWLT (s)"]]
+    rows.append([START.date(), "a", "b", START.time(), end_hours / 24, 8, 1])
+    path = save_workbook(tmp_path / "plan.xlsx", {"A": rows}, {"E2": number_format})
+    (row,) = load_plan_file(path)[0].list_contacts()
+    assert row.end - row.start == (end_hours - 23.5) * HOUR
+
+
+def test_start_cell_past_midnight_is_an_offset_or_ambiguous(tmp_path):
+    rows = [["From", "To", "Start", "End", "Rate (bit/s)", "OWLT (s)"]]
+    rows.append(["a", "b", 24.5 / 24, 50 / 24, 8, 1])
+    formats = {"C2": "hh:mm", "D2": "hh:mm"}
+    path = save_workbook(tmp_path / "plan.xlsx", {"A": rows}, formats)
+    (row,) = load_plan_file(path)[0].list_contacts()
+    assert (row.start, row.end) == (24.5 * HOUR, 50 * HOUR)
+
+    rows = [[*rows[0], "Date"], ["a", "b", 24.5 / 24, 25 / 24, 8, 1, START.date()]]
+    with pytest.raises(InputError, match=r":2: Start: '24:30:00.000' is past 24:00"):
+        load_plan_file(save_workbook(path, {"A": rows}, formats))
+
+
+@pytest.mark.parametrize("end", ["24:30:00", "00:30"])
+def test_contact_may_start_at_the_end_of_a_day(tmp_path, end):
+    contacts = load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,24:00,{end},8,1")
+    (row,) = contacts.list_contacts()
+    assert row.end - row.start == HOUR // 2
+
+
 def test_merged_cells_of_data_share_their_value(tmp_path):
     rows = [
         ["2031, week 9"],

@@ -79,6 +79,36 @@ def test_each_pass_is_classified(tmp_path):
     assert (item.failures.pass_count, item.failures.lost.value) == (6, 1 / 6)
 
 
+OWN_LOG = LOG.replace("link,start,end,volume (MB)", "Track,BOT,EOT,Data")
+OWN_COLUMNS = {"link": "Track", "start": "BOT", "end": "EOT", "volume (MB)": "Data"}
+
+
+def test_column_mapping_gives_the_same_result(tmp_path):
+    expected = calibrate_text(tmp_path)
+    assert calibrate_text(tmp_path, OWN_LOG, columns=OWN_COLUMNS).passes.equals(expected.passes)
+
+    save_scenario(expected.scenario, tmp_path / "scenario")
+    (tmp_path / "log.csv").write_text(LOG.replace("start,end", "BOT,EOT"))
+    arguments = [tmp_path / "scenario", tmp_path / "log.csv", "--out", tmp_path / "out"]
+    with pytest.raises(SystemExit, match="0"):
+        main(["calibrate", *map(str, arguments), "--column=start=BOT", "--column=end=EOT"])
+    assert pl.read_csv(tmp_path / "out" / "passes.csv")["actual_size"].sum() == 7_200_000
+
+
+@pytest.mark.parametrize(
+    ("columns", "message"),
+    [
+        ({}, "no header row .* give --column"),
+        (OWN_COLUMNS | {"end": "EOS"}, "unknown title 'EOS'"),
+        (OWN_COLUMNS | {"rate": "DL"}, "unknown column 'rate'"),
+        ({"link": "Track", "start": "BOT", "end": "EOT", "volume": "Data"}, "a bare number"),
+    ],
+)
+def test_invalid_column_mapping_is_refused(tmp_path, columns, message):
+    with pytest.raises(InputError, match=message):
+        calibrate_text(tmp_path, OWN_LOG, columns=columns)
+
+
 def test_other_spellings_give_the_same_result(tmp_path):
     rows = pl.read_csv(LOG.encode()).select(
         (pl.col("volume (MB)") * 8).alias("Volume (Mbit)"),

@@ -6,6 +6,8 @@ from typing import Annotated
 import typer
 
 from lighttime.analysis.report.page_files import REPORT_NAME
+from lighttime.plan.errors import InputError
+from lighttime.scenario.formats.options import parse_column_mapping
 from lighttime.tuner.calibration import output
 from lighttime.tuner.calibration.execution import calibrate_scenario
 from lighttime.tuner.calibration.result import CalibrationOptions
@@ -29,9 +31,20 @@ def calibrate_command(
         bool,
         typer.Option("--skip-unlisted", help="Do not count planned passes without a row as lost."),
     ] = False,
+    columns: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--column",
+            metavar="COLUMN=TITLE",
+            help="The log's title for a column, such as 'volume (MB)=Received'; repeatable.",
+        ),
+    ] = None,
 ) -> None:
     """Compare each logged pass with its prediction, and write the scenario with the error model."""
-    parameters = CalibrationOptions(pool, skip_unlisted)
+    mapping = parse_column_mapping(columns or ())
+    if len(dict(mapping)) < len(mapping):
+        raise InputError("--column: a column is given twice")
+    parameters = CalibrationOptions(pool, skip_unlisted, dict(mapping))
     result = calibrate_scenario(scenario_path, log_path, output_directory, parameters)
     for warning in result.summary.warnings:
         typer.echo(f"warning: {warning}", err=True)

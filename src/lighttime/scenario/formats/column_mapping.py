@@ -10,6 +10,7 @@ from lighttime.scenario.formats.csv_header import (
     QUANTITY_KINDS,
     Field,
     Header,
+    find_header,
     find_meaning,
     get_scale,
     split_unit,
@@ -57,11 +58,28 @@ class MappedFields:
             self.fields[meaning] = Field(letters, kind, is_mapped=True)
         self.fields |= {key: field for key, field in fields.items() if key not in self.fields}
 
-    def list_missing_titles(self, header: Header | None) -> list[str]:
+    def find_header(
+        self, path: str, text: str, min_title_count: int, *, is_required: bool = True
+    ) -> Header | None:
+        """Return the header with all mapped titles. Without one, raise if `is_required`."""
+        header = find_header(path, text, self.fields, min_title_count)
+        header = header or find_header(path, text, self.fields, 2)
         columns = header.columns if header else {}
-        return [title for meaning, title in self._titles.items() if meaning not in columns]
+        missing_titles = [title for key, title in self._titles.items() if key not in columns]
+        if header and not missing_titles:
+            self._assign_units(path, header)
+            return header
+        if not is_required:
+            return None
+        raise InputError(
+            *(
+                f"{path}:{header.line if header else 1}: columns: "
+                + describe_unknown_name("title", title, header.titles if header else ())
+                for title in missing_titles
+            )
+        )
 
-    def assign_units(self, path: str, header: Header) -> None:
+    def _assign_units(self, path: str, header: Header) -> None:
         """An unknown title may hide a unit, so its bare numbers are never taken for seconds."""
         for meaning in self._titles:
             column, unit = header.columns[meaning], self._units.get(meaning)

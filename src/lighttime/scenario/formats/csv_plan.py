@@ -9,7 +9,6 @@ import polars as pl
 
 from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
 from lighttime.plan.csv_text import escape_formula
-from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import UNSTATED, IntArray
 from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE, ContactList
@@ -80,21 +79,8 @@ def _find_mapped_header(path: str, text: str, options: PlanOptions) -> Header:
     fields = CONTACT_FIELDS | (_TWO_WAY_FIELDS if options.two_way else {})
     if options.columns:
         mapped = MappedFields(options.columns, fields)
-        header = find_header(path, text, mapped.fields, 4) or find_header(
-            path, text, mapped.fields, 2
-        )
-        missing_titles = mapped.list_missing_titles(header)
-        if header and not missing_titles:
-            mapped.assign_units(path, header)
+        if header := mapped.find_header(path, text, 4, is_required=options.is_main_plan):
             return assign_other_columns(path, text, header, mapped.fields, CONTACT_STATUSES)
-        if options.is_main_plan:
-            raise InputError(
-                *(
-                    f"{path}:{header.line if header else 1}: columns: "
-                    + describe_unknown_name("title", title, header.titles if header else ())
-                    for title in missing_titles or [title for _, title in options.columns]
-                )
-            )
     header = _find_contact_header(path, text, fields)
     return assign_other_columns(path, text, header, fields, CONTACT_STATUSES)
 

@@ -16,6 +16,7 @@ from lighttime.scenario.formats.reference_statements import is_reference_cell
 from lighttime.scenario.formats.time_zones import MONTH, ZONE_NAME, ZoneStatement
 
 _TIME_OF_DAY: Final = r"^\d\d?:\d\d"
+_NEXT_DAY_TIME: Final = re.compile(r"(2[4-9]|[34]\d):[0-5]\d(:[0-5]\d([.,]\d+)?)?")
 _UTC_ZONE: Final = r"(?i)^((etc/)?(utc|gmt|z|zulu))?([+-]?0+([:.]0+)?)?$"
 _UTC_TIME_SUFFIX: Final = r"[T ]\d\d?:\d\d[\d:.]* ?([AP]M|Z|UTC|\+00:?00)?$"
 _CLOCK_OR_DATE: Final = r"^[^T+].*[-/:]\w|\w \d{4}$"
@@ -84,8 +85,8 @@ def _may_restart(days: IntArray, rows: pl.DataFrame, labels: list[str]) -> bool:
 
 
 def _parse_time_of_day(cell: str) -> int:
-    if re.fullmatch(r"24:00(:00)?", cell):
-        return DAY
+    if _NEXT_DAY_TIME.fullmatch(cell):
+        return DAY + _parse_time_of_day(f"{int(cell[:2]) - 24:02}{cell[2:]}")
     try:
         return times.parse_timestamp(f"{_ANY_DATE} {cell}") - times.parse_timestamp(_ANY_DATE)
     except InputError as error:
@@ -205,10 +206,23 @@ class TimeParser:
             return np.zeros(len(cells), dtype=np.bool_)
         return cells.str.contains(_TIME_OF_DAY).to_numpy()
 
+    def _find_next_day_times(self, meaning: str) -> NDArray[np.bool_]:
+        """Return which cells are times of day from 24:00 on."""
+        cells = self._table.cells[meaning].cast(pl.String)
+        return cells.str.contains(f"^{_NEXT_DAY_TIME.pattern}$").fill_null(False).to_numpy()
+
     def _parse_column(self, meaning: str, date_meaning: str) -> IntArray:
         parse_cell = self._parse_dated_cell if date_meaning else self.parse_cell
         values = self._table.parse_column(meaning, "time", parse_cell)
         if date_meaning and (is_time_of_day := self._find_times_of_day(meaning)).any():
+            self._table.reject_cells(
+                meaning,
+                is_time_of_day & (values > DAY) & self._find_next_day_times(meaning),
+                lambda cell: (
+                    f"{cell!r} is past 24:00, so its date is ambiguous; give a time of day such as "
+                    "00:30, with the date of that time"
+                ),
+            )
             values[is_time_of_day] += self._parse_dates(date_meaning, is_time_of_day)
         return values
 
@@ -366,6 +380,7 @@ class TimeParser:
             is_time_of_day = self._find_times_of_day("end")
             offsets = self._parse_end_offsets(is_time_of_day)
             local_start, local_end = (start + offsets) % DAY, end + offsets
+            local_start[self._find_next_day_times("start") & (local_end >= DAY)] += DAY
             durations = local_end - local_start
             durations[local_end < DAY] %= DAY
             is_equal = table.cells["start"].cast(pl.String) == table.cells["end"].cast(pl.String)

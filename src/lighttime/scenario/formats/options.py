@@ -23,6 +23,13 @@ class PlanOptions(NamedTuple):
 NO_OPTIONS: Final = PlanOptions()
 
 
+def parse_column_mapping(columns: Sequence[str]) -> ColumnMapping:
+    if invalid := [item for item in columns if "=" not in item]:
+        raise InputError(f"--column {invalid[0]}: expected COLUMN=TITLE, such as source=Spacecraft")
+    pairs = (item.partition("=") for item in columns)
+    return tuple((key.strip(), title.strip()) for key, _, title in pairs)
+
+
 def parse_plan_options(
     format_name: str | None,
     rate: str | None,
@@ -32,15 +39,12 @@ def parse_plan_options(
     two_way: bool = False,
     reverse_rate: str | None = None,
 ) -> PlanOptions:
-    if invalid := [item for item in columns if "=" not in item]:
-        raise InputError(f"--column {invalid[0]}: expected COLUMN=TITLE, such as source=Spacecraft")
-    pairs = (item.partition("=") for item in columns)
     return PlanOptions(
         format_name,
         None if rate is None else parse_rate(rate),
         None if delay is None else parse_duration(delay),
         tuple(name.strip() for names in time_reference for name in names.split(",")),
-        tuple((key.strip(), title.strip()) for key, _, title in pairs),
+        parse_column_mapping(columns),
         two_way,
         None if reverse_rate is None else parse_rate(reverse_rate),
     )

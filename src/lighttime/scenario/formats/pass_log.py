@@ -12,12 +12,14 @@ from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE, ContactList
+from lighttime.scenario.formats.column_mapping import MappedFields
 from lighttime.scenario.formats.csv_columns import assign_other_columns
 from lighttime.scenario.formats.csv_header import DATE_FIELDS, Field, Header, find_header
 from lighttime.scenario.formats.csv_plan import CONTACT_FIELDS
 from lighttime.scenario.formats.csv_status import CONTACT_STATUSES, Status, StatusVocabulary
 from lighttime.scenario.formats.csv_table import CsvTable
 from lighttime.scenario.formats.csv_times import TimeParser
+from lighttime.scenario.formats.options import ColumnMapping
 from lighttime.scenario.formats.times import anchor_times
 from lighttime.scenario.formats.workbook import read_table_text
 
@@ -31,14 +33,21 @@ _FIELDS: Final = {
     **DATE_FIELDS,
 }
 _STATUSES: Final = StatusVocabulary(CONTACT_STATUSES.subjects, {}, Status.PRESENT)  # volumes decide
+_COLUMN_ADVICE: Final = "to name other titles, give --column, as in --column start=BOT"
 _LINK: Final = r"^\s*([^<>]+?)\s*(?:->|\u2192)\s*([^<>]+?)\s*$"
 
 
-def _find_log_header(path: str, text: str) -> Header:
-    header = find_header(path, text, _FIELDS, min_title_count=3)
+def _find_log_header(path: str, text: str, columns: ColumnMapping) -> Header:
+    mapped = MappedFields(columns, _FIELDS)
+    if columns:
+        header = mapped.find_header(path, text, min_title_count=3)
+    else:
+        header = find_header(path, text, _FIELDS, min_title_count=3)
     if header is None:
-        raise InputError(f"{path}:1: no header row such as link,start,end,volume (MB)")
-    header = assign_other_columns(path, text, header, _FIELDS, _STATUSES)
+        raise InputError(
+            f"{path}:1: no header row such as link,start,end,volume (MB); {_COLUMN_ADVICE}"
+        )
+    header = assign_other_columns(path, text, header, mapped.fields, _STATUSES)
     meanings = header.columns.keys()
     requirements = {
         "'link', or 'source' and 'destination'": "link" in meanings
@@ -49,7 +58,8 @@ def _find_log_header(path: str, text: str) -> Header:
     }
     raise_problems(
         [
-            f"{path}:{header.line}: no column with a known title and unit, such as {example}"
+            f"{path}:{header.line}: no column with a known title and unit, such as {example}; "
+            + _COLUMN_ADVICE
             for example, is_met in requirements.items()
             if not is_met
         ]
@@ -80,10 +90,10 @@ def _parse_volumes(table: CsvTable) -> IntArray:
     return volumes
 
 
-def read_pass_log(path: Path) -> tuple[ContactList, IntArray]:
+def read_pass_log(path: Path, columns: ColumnMapping) -> tuple[ContactList, IntArray]:
     """Return the rows, with placeholders for rates and delays, and the bytes of each line."""
     name, text = str(path), read_table_text(path).replace("\N{NO-BREAK SPACE}", " ")
-    header = _find_log_header(name, text)
+    header = _find_log_header(name, text, columns)
     table = CsvTable(name, text, header, {"link_type": DEFAULT_LINK_TYPE}, _STATUSES)
     if {"source", "destination"} <= header.columns.keys():
         table.reject_empty_cells("source", "destination")

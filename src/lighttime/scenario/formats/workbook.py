@@ -8,7 +8,7 @@ import warnings
 import zipfile
 import zlib
 from collections.abc import Iterator
-from datetime import date, time, timedelta
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, Final
@@ -21,6 +21,7 @@ from lighttime.scenario.formats.xml_file import create_xml_parser
 
 MAX_UNPACKED_SIZE: Final = 100_000_000  # of all parts: about 250,000 rows of eight cells
 MAX_CELL_COUNT: Final = 5_000_000  # of one sheet, with the empty ones before the last of a row
+_MAX_DAY_COUNT: Final = 59  # openpyxl gives the serial numbers 59 and 60 the same date
 _NAME: Final = re.compile(r"(.*\.xlsx)(?:#(.*))?", re.IGNORECASE | re.DOTALL)
 _READ_ERRORS: Final = (
     *(zipfile.BadZipFile, zlib.error, expat.ExpatError, ParseError, EOFError),
@@ -136,9 +137,20 @@ def _fill_merged_ranges(
                 row[index] = rows[top][left]
 
 
+def _get_cell_value(cell: Any) -> Any:
+    """A time outside 0:00 to 24:00 is a duration, which openpyxl returns as a date near day 0."""
+    value = cell.value
+    if isinstance(value, datetime) and value.year < 1905 and ":" in cell.number_format:
+        from openpyxl.utils.datetime import to_excel
+
+        if (day_count := to_excel(value, cell.parent.parent.epoch)) < _MAX_DAY_COUNT:
+            return timedelta(days=day_count)
+    return value
+
+
 def _format_cell(cell: Any) -> str:
     """Return the whole value, whatever digits the sheet shows."""
-    value = cell.value
+    value = _get_cell_value(cell)
     if isinstance(value, date | time):
         return value.isoformat()
     if isinstance(value, timedelta):

@@ -128,7 +128,8 @@ def calibrate_scenario(
     if not isinstance(scenario, Scenario):
         scenario = load_scenario(scenario)
     with open_table_files() as files:
-        pass_log = load_pass_log(Path(files.save_table("log", log)), scenario)
+        log_path = Path(files.save_table("log", log))
+        pass_log = load_pass_log(log_path, scenario, (*parameters.columns.items(),))
         comparison = compare_passes(scenario, pass_log, parameters.skip_unlisted)
         fitter = LinkFitter(scenario, pass_log, comparison, parameters.skip_unlisted)
         indexes = np.unique(comparison.planned.passes.link[comparison.is_compared]).tolist()

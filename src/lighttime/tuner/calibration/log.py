@@ -15,6 +15,7 @@ from lighttime.scenario.change_files import get_file_epoch, resolve_link_types
 from lighttime.scenario.contact_checks import remove_invalid_contacts
 from lighttime.scenario.contact_list import ContactList, build_actual_table, compute_link_keys
 from lighttime.scenario.contact_times import ContactAligner
+from lighttime.scenario.formats.options import ColumnMapping
 from lighttime.scenario.formats.pass_log import read_pass_log
 from lighttime.scenario.formats.times import shift_times
 from lighttime.scenario.intervals import clip_to_windows, find_passes, select_rows
@@ -72,9 +73,9 @@ def _describe_shifts(plan: Plan, rows: ContactTable, resolution: int) -> list[st
     ]
 
 
-def load_pass_log(path: Path, scenario: Scenario) -> PassLog:
+def load_pass_log(path: Path, scenario: Scenario, columns: ColumnMapping) -> PassLog:
     plan = scenario.plan.get_scheduled_plan()
-    contacts, volumes_by_line = read_pass_log(path)
+    contacts, volumes_by_line = read_pass_log(path, columns)
     durations_by_line = np.ones_like(volumes_by_line)
     durations_by_line[contacts.line] = contacts.end - contacts.start
     statements, epoch = contacts.reference_statements, get_file_epoch(scenario)

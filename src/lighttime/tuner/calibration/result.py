@@ -1,6 +1,7 @@
 """The parameters and the result of a calibration."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,7 @@ from lighttime.tuner.learning.estimators import Estimate, Failures
 class CalibrationOptions:
     pool: bool = False  # estimate the failures per link type, for all its links
     skip_unlisted: bool = False  # planned time without a row is unknown, and not lost
+    columns: Mapping[str, str] = field(default_factory=dict)  # the log's title for each column
 
 
 class LinkOutages(msgspec.Struct, frozen=True):
