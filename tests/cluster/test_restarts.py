@@ -11,6 +11,7 @@ import pytest
 
 from lighttime.cluster.local import restarts
 from lighttime.cluster.local.host_state import STATUS_EXIT_CAUSE, STATUS_FORK_TIME
+from lighttime.cluster.local.process_lock import is_process_alive
 from lighttime.plan.constants import SECOND
 from lighttime.store.errors import DiskFullError
 from tests.support.cluster import read_summary, wait_for_status, wait_until
@@ -26,6 +27,26 @@ def kill_node(self, node, status):
         os.kill(os.getpid(), signal.SIGKILL)
     run_node(self, node, status)
 HostServices.run_node = kill_node
+"""
+PAUSE_BEFORE_LOCK = """
+import os, pathlib, signal, time
+from lighttime.cluster.local.process_lock import ProcessLock
+from lighttime.cluster.local.services import HostServices
+acquire, run_node = ProcessLock.acquire, HostServices.run_node
+directory = pathlib.Path({directory!r})
+def acquire_late(self):
+    if self.path.name == "node-2.process" and not (directory / "paused").is_symlink():
+        (directory / "paused").symlink_to(str(os.getpid()))
+        time.sleep(120)
+    return acquire(self)
+def kill_node_once(self, node, status):
+    if node == 1 and not (directory / "killed").exists():
+        while not (directory / "paused").is_symlink():
+            time.sleep(0.01)
+        (directory / "killed").touch()
+        os.kill(os.getpid(), signal.SIGKILL)
+    run_node(self, node, status)
+ProcessLock.acquire, HostServices.run_node = acquire_late, kill_node_once
 """
 FULL_DISK = """
 import errno, os, pathlib
@@ -65,6 +86,17 @@ def test_dying_node_is_named_and_every_restart_is_counted(
     assert re.search(rf"process restarts: \d+ \(\d+ of {subject}\)", launcher.wait_for_exit())
     counts = read_summary(testbed.directory / "run")["process_restarts"]
     assert counts[node.name] == kills_path.stat().st_size
+
+
+def test_rollback_kills_a_process_that_has_not_yet_acquired_its_lock(
+    testbed, scenario_directory, expected_digest, customize_python
+):
+    """It would otherwise write to the store of its replacement."""
+    customize_python(PAUSE_BEFORE_LOCK.format(directory=str(testbed.directory)))
+    launcher = testbed.start_command("run", scenario_directory, "--out", "run")
+    launcher.wait_for_exit()
+    assert not is_process_alive(int((testbed.directory / "paused").readlink().name))
+    assert read_summary(testbed.directory / "run")["digest"] == expected_digest
 
 
 def test_full_disk_is_named_while_a_node_waits_for_it(

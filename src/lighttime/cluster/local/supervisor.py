@@ -222,7 +222,15 @@ class Supervisor:
                     return False
             return True
         finally:
+            self._kill_unlocked_children()
             self._write_snapshot()
+
+    def _kill_unlocked_children(self) -> None:
+        """`kill_processes` finds only the holders of locks, which a new child may not yet be."""
+        for pid, child in self._children_by_pid.items():
+            if child.row[STATUS_PID] != pid:
+                os.kill(pid, signal.SIGKILL)
+                os.waitpid(pid, 0)
 
     def _has_live_processes(self) -> bool:
         locks = [*map(self._state.get_node_lock, self._node_indexes), self._state.mirror_lock]
