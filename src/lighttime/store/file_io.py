@@ -42,9 +42,17 @@ def describe_disk(fd: int) -> str:
     return _describe_path_disk(Path(_get_path(fd)))
 
 
+def _is_mount_point(path: Path) -> bool:
+    """A result of `pin_directory` is one too, which `Path.is_mount` denies from Python 3.12 on."""
+    if not path.is_dir():
+        return False
+    own, parent = path.stat(), path.parent.stat()
+    return own.st_dev != parent.st_dev or own.st_ino == parent.st_ino
+
+
 def _describe_path_disk(path: Path) -> str:
     paths = (path, *path.parents)
-    mount_point = next(filter(Path.is_mount, paths))
+    mount_point = next(filter(_is_mount_point, paths))
     disk = os.statvfs(next(filter(Path.exists, paths)))
     free_size = describe_size(disk.f_bavail * disk.f_frsize)
     return f"the disk at {mount_point} on host {os.uname().nodename} ({free_size} free for {path})"
@@ -205,7 +213,7 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
         create_directory(directory.parent)
         directory.mkdir(mode, exist_ok=True)
     # An existing entry may be unsynced too, if a concurrent or killed process of this user made it.
-    if os.access(directory.parent, os.R_OK | os.W_OK) and not directory.is_mount():
+    if os.access(directory.parent, os.R_OK | os.W_OK) and not _is_mount_point(directory):
         sync_path(directory.parent)
 
 
