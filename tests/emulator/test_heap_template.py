@@ -8,7 +8,9 @@ import pytest
 
 from lighttime.emulator import heap_template
 
-pytestmark = pytest.mark.skipif(not heap_template._is_supported(), reason="needs glibc and CPython")
+pytestmark = pytest.mark.skipif(
+    not heap_template.is_heap_template_supported(), reason="needs glibc and CPython before 3.14"
+)
 
 PROLOGUE = """
 import os, sys, threading, traceback

@@ -156,3 +156,13 @@ def test_script_needs_no_main_guard_and_its_interrupts_reach_no_worker(tmp_path)
         env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
     )
     assert (result.stdout, result.stderr) == ("True\n", "")
+
+
+def test_fork_server_has_no_second_thread():
+    """A worker could inherit a lock of that thread, and Python 3.12 prints a warning."""
+    script = (
+        "import os; from lighttime.replay import forkserver; forkserver.factory.warm_up(); "
+        "forkserver.import_state_modules(); assert len(os.listdir('/proc/self/task')) == 1"
+    )
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+    subprocess.run([sys.executable, "-c", script], check=True, env=environment)

@@ -5,8 +5,9 @@ from pathlib import Path
 
 import pytest
 
+from lighttime.plan.directory_pin import pin_directory
 from lighttime.plan.file_system import sync_path
-from lighttime.store.file_io import sync_file
+from lighttime.store.file_io import create_directory, sync_file
 
 
 def test_sync_file_ends_the_process_if_the_kernel_reports_an_error(monkeypatch):
@@ -20,3 +21,10 @@ def test_sync_file_ends_the_process_if_the_kernel_reports_an_error(monkeypatch):
 def test_sync_path_raises_the_error_of_the_kernel():
     with pytest.raises(OSError, match="Invalid argument"):
         sync_path(Path(os.devnull))
+
+
+def test_parent_of_a_pinned_directory_is_not_synced(tmp_path):
+    """That is /proc/self/fd, for which the kernel refuses fsync."""
+    with pin_directory(tmp_path) as directory:
+        create_directory(directory / "child")
+    assert (tmp_path / "child").is_dir()

@@ -170,7 +170,7 @@ def warm_up() -> None:
     _discard_pages(-1, -1, empty[0], empty, empty)
 
 
-def _is_supported() -> bool:
+def is_heap_template_supported() -> bool:
     """Other allocators than glibc's expect zeros in the pages that they have discarded."""
     with suppress(OSError):
         allocators = (ctypes.CDLL(name).malloc for name in (None, "libc.so.6"))
@@ -259,7 +259,7 @@ def has_heap_template() -> bool:
 
 def create_heap_template() -> None:
     """Prepare a process without threads to fork. None of its current objects is ever freed."""
-    if has_heap_template() or not _is_supported():
+    if has_heap_template() or not is_heap_template_supported():
         return
     warm_up()
     with suppress(OSError):  # such as a limit on the size of files

@@ -24,7 +24,6 @@ from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.shared_files import SharedFiles
 from lighttime.replay.simulation import ReplayLimits, TrialResult, compute_progress, measure_replay
 from lighttime.scenario.branches import remove_change
-from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import Change, change_scenario, change_settings
 from lighttime.scenario.run_config import RunConfig
 
@@ -75,6 +74,9 @@ def initialize_worker() -> None:
 def build_trial_model(model: SampleModel, trial: Trial) -> SampleModel:
     """Return `model` with the settings and the plan changes of `trial`."""
     if trial.is_written:
+        # This imports Polars, whose threads the fork server must not have.
+        from lighttime.scenario.changed_files import load_changed_scenario
+
         scenario = load_changed_scenario(model.scenario, trial.settings, trial.plan_changes)
     else:
         scenario = reduce(change_scenario, trial.plan_changes, model.scenario)

@@ -14,6 +14,7 @@ from lighttime.analysis.audit.run_directory import MIN_SIZE_FOR_PROCESSES, TASK_
 from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT
 from lighttime.cluster.local.resources import MIN_TEMPLATE_PROCESS_COUNT, Machine
 from lighttime.emulator.descriptors import count_required_descriptors
+from lighttime.emulator.heap_template import is_heap_template_supported
 from lighttime.emulator.sync.synchronizer import MAX_STEP_EVENTS
 from lighttime.emulator.unpaced_loop import compute_retained_limit
 from lighttime.plan.arrays import sort_unique
@@ -260,6 +261,7 @@ class ResourceModel:
         state_memory = fragment_memory + _NEIGHBOR_MEMORY * self._neighbor_counts[nodes].sum()
         state_memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
         discards_pages = count >= MIN_TEMPLATE_PROCESS_COUNT and not self._is_paced
+        discards_pages = discards_pages and is_heap_template_supported()
         node_memory: float = _TEMPLATE_NODE_MEMORY if discards_pages else _NODE_MEMORY
         node_memory += min(_RECORD_NODE_MEMORY * records, _MAX_NODE_MEMORY_GROWTH)
         replay_memory = _SUPERVISOR_MEMORY + node_memory * count + _MIRROR_MEMORY * session_count
