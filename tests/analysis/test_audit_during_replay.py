@@ -3,6 +3,7 @@
 import os
 import shutil
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -80,6 +81,12 @@ def suspended_run(tmp_path, monkeypatch, run_config, ledgers):
     monkeypatch.setattr(stages, "SECTION_ROW_COUNT", 200)
     for module in (export, row_reader):
         monkeypatch.setattr(module, "BATCH_ROW_COUNT", 256)
+
+    def open_with_small_buffer(path, mode="r", buffering=4096, *arguments, **options):
+        """The default buffer of Python 3.14, 128 KiB, would hold all output of the tasks."""
+        return open(path, mode, buffering, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_with_small_buffer)
     return SuspendedRun(tmp_path, run_config, ledgers)
 
 
