@@ -1,9 +1,12 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.replay.samples import Sample
+from lighttime.scenario.conditions import LinkFault
 from lighttime.tuner.learning.corrections import _differs_significantly, learn_from_runs
 from lighttime.tuner.learning.runs import measure_pilot_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
@@ -93,3 +96,18 @@ def test_few_losses_or_a_short_outage_do_not_change_the_loss_rate(seed):
 def test_one_lost_report_is_no_evidence_of_a_higher_loss_rate():
     assert not _differs_significantly(1, 780 * 1e-4)
     assert _differs_significantly(10, 7800 * 1e-4)
+
+
+def test_scripted_loss_in_one_pass_is_no_random_damage():
+    starts = range(0, 6000, 1000)
+    scenario = make_scenario(
+        [row for start in starts for row in both_ways("a", "b", start, start + 100)],
+        [make_flow("a", "b", count=6, interval=1000, size=2_000_000)],
+        faults=[make_fault("a", "b", 2000, 2100, loss=0.3)],
+    )
+    model, findings = learn_from_scenario(scenario)
+    assert not [text for text in findings.contradictions if "damaged" in text]
+    assert model.link_models == []
+    faults = [*scenario.faults, LinkFault([0], 2000 * SECOND, 2100 * SECOND, outage=True)]
+    run = measure_pilot_run(replace(scenario, faults=faults))
+    assert learn_from_runs(scenario, [run])[0].link_models[0].lost > 0

@@ -11,11 +11,12 @@ import polars as pl
 
 from lighttime.analysis.text_table import TextTable
 from lighttime.ledger.schema import FEEDBACK
-from lighttime.plan.constants import MAX_SHORT_DELAY
+from lighttime.plan.constants import MAX_SHORT_DELAY, NEVER
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.name_classes import classify_names
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.units import describe_duration
+from lighttime.protocol.ltp.transmitter import MAX_BURST_TIME
 from lighttime.replay.samples import Outages, SampleModel, list_link_names
 from lighttime.scenario.conditions import DAMAGE_KINDS, LinkModel
 from lighttime.scenario.damage import tabulate_link_models
@@ -146,12 +147,18 @@ def _list_damage(plan: Plan, outages: pl.DataFrame) -> Iterator[Damage]:
 def _remove_scripted_outages(scenario: Scenario, outages: pl.DataFrame) -> pl.DataFrame:
     """Every sample repeats the scripted faults and crashes, so they are not also drawn."""
     plan = scenario.plan
-    periods = [(fault.links, fault.start, fault.end) for fault in scenario.faults if fault.outage]
+    periods = [
+        (fault.links, fault.start, fault.end, NEVER if fault.outage else MAX_BURST_TIME)
+        for fault in scenario.faults
+        if fault.outage or fault.loss  # a higher loss looks like an outage within each burst
+    ]
     for crash in scenario.crashes:
         start = crash.time - int(plan.contacts.delay.max(initial=0))
-        periods.append((plan.get_inbound_links(crash.node), start, crash.time + crash.downtime))
-    for links, start, end in periods:
+        end = crash.time + crash.downtime
+        periods.append((plan.get_inbound_links(crash.node), start, end, NEVER))
+    for links, start, end, max_duration in periods:
         overlaps = (pl.col("start") < end) & (pl.col("end") > start)
+        overlaps &= pl.col("end") - pl.col("start") <= max_duration
         outages = outages.filter(~(pl.col("link").is_in(links) & overlaps))
     return outages
 
