@@ -1,7 +1,10 @@
+from dataclasses import replace
+
 import pytest
 
+from lighttime.plan.constants import SECOND
 from lighttime.store.memory import MemoryStore
-from verification.fault_simulation import check_seed
+from verification.fault_simulation import add_link_models, check_case, check_seed, generate_case
 
 
 # In the last three seeds, a checkpoint overtakes a batch of its own session.
@@ -21,6 +24,14 @@ def test_random_fault_scenario_with_listed_flows_passes(seed):
 )
 def test_random_fault_scenario_with_deadlines_passes(seed, kind):
     assert check_seed(seed, has_deadlines=True, **kind).failures == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/one-way-block-exceeds-free-storage.md")
+def test_missing_fragment_reaches_a_small_store_over_a_one_way_link():
+    case = add_link_models(generate_case(772193))
+    scenario = replace(case.scenario, plan=replace(case.scenario.plan, end=30_000 * SECOND))
+    failures = check_case(replace(case, scenario=scenario), is_verbose=False).failures
+    assert not [text for text in failures if text.startswith("incomplete delivery: flow1")]
 
 
 def test_leaked_extents_are_detected(monkeypatch):
