@@ -11,7 +11,7 @@ import pytest
 
 from lighttime.analysis import submission_table
 from lighttime.analysis.explain.bundle import explain_bundle
-from lighttime.analysis.explain.history import _describe_copy_record
+from lighttime.analysis.explain.history import _describe_copy_record, list_events
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.submission_table import read_submissions
 from lighttime.client import Client
@@ -130,6 +130,17 @@ def test_projection_in_the_past_is_omitted(listed_run, arrival, expected):
     record = {"kind": schema.QUEUE, "time": 100 * SECOND, "peer": 0, "reason": schema.QUEUED_NEW}
     record["projected_arrival"] = arrival * SECOND
     assert ("projected delivery" in _describe_copy_record(listed_run, record, 0, 0)) == expected
+
+
+@pytest.mark.parametrize(("arrival", "expected"), [(500, False), (1001, True)])
+def test_projection_that_the_next_hop_cannot_achieve_is_omitted(listed_run, arrival, expected):
+    """The relay's first contact with the destination starts at 1,000 s."""
+    relay, destination = map([node.name for node in listed_run.plan.nodes].index, ("relay", "b"))
+    record = {"kind": schema.QUEUE, "node": 0, "row": 0, "time": 100 * SECOND, "peer": relay}
+    record |= {"stream": 0, "link_mask": 1, "basis": 0, "reason": schema.QUEUED_NEW}
+    record["projected_arrival"] = arrival * SECOND
+    events = list_events(listed_run, [record], [0], destination)
+    assert ("projected delivery" in str(events)) == expected
 
 
 def test_storage_of_a_source_counts_from_the_submission(tmp_path):

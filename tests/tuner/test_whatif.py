@@ -46,6 +46,8 @@ def test_late_and_dropped_products_are_a_cost(result):
     assert options["borrow"].rank == 1 + (0.95 * latencies[0] > latencies[1])
     assert options["borrow"].rank < options["failed"].rank < options["drop"].rank
     assert options["failed"].missed_count_difference.mean == 2
+    own_difference = result.options[0].latency_difference_s
+    assert own_difference.low == own_difference.mean == own_difference.high == 0
     difference = options["failed"].cost_difference
     assert difference.higher_count == 5 and difference.low < difference.mean < difference.high
     assert [sample.late_count for sample in options["drop"].samples] == [1] * 5
@@ -290,3 +292,12 @@ def test_stored_product_has_its_new_priority_in_the_table_and_in_a_later_backlog
     rows = find_backlog(FinishedRun(tmp_path / "run"), 115 * 60 * 10**9).rows
     assert run.summary.has_passed and len(rows) == 6
     assert rows.filter(priority="expedited")["name"].to_list() == ["image-7"]
+
+
+def test_sweep_of_a_run_has_its_seed_and_settings(tmp_path, capsys):
+    options = {"in_process": True, "payload": "virtual", "overrides": {"flows.*.lifetime": "1 h"}}
+    run = lighttime.run_scenario(build_rover_scenario(), tmp_path / "run", seed=9, **options)
+    arguments = "--seeds", "1", "--jobs", "1", "--out", tmp_path / "out"
+    assert capture_command(capsys, "sweep", run.directory, *arguments)[0] == 0
+    row = pl.read_parquet(tmp_path / "out/sweep.parquet").row(0, named=True)
+    assert row["seed"] == 9 and 0 < row["delivered_bytes"] == run.summary.bytes.delivered < 8e6

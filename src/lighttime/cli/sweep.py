@@ -17,6 +17,7 @@ from lighttime.cli.trials import (
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import format_count
+from lighttime.scenario.branch_input import load_scenario_or_run
 from lighttime.tuner.sweep.execution import sweep_scenario
 from lighttime.tuner.sweep.output import FRAME_NAME, PAGE_NAME, TABLE_NAME, format_sweep
 from lighttime.tuner.sweep.result import SweepOptions
@@ -86,7 +87,7 @@ def sweep_command(
         hosts_path=hosts_path,
         job_count=job_count,
     )
-    scenario, settings = load_with_settings(scenario_path, settings_path)
+    scenario, settings = load_with_settings(scenario_path, settings_path, load_scenario_or_run)
     scenario = replace(scenario, settings=settings)
     with observe_trials() as observer:
         result = sweep_scenario(scenario, output_directory, options, observer)

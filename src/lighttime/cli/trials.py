@@ -4,7 +4,7 @@ import contextlib
 import math
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import BrokenExecutor
 from pathlib import Path
 from typing import Annotated, Final
@@ -65,10 +65,12 @@ class ConsoleObserver(Observer):
 
 
 def load_with_settings(
-    scenario_path: Path, settings_path: Path | None
+    scenario_path: Path,
+    settings_path: Path | None,
+    load: Callable[[Path], Scenario] = load_scenario,
 ) -> tuple[Scenario, Settings]:
     """Return the scenario, and its settings with the file at `settings_path` applied."""
-    scenario = load_scenario(scenario_path)
+    scenario = load(scenario_path)
     for warning in scenario.warnings:
         typer.echo(f"warning: {warning}", err=True)
     settings = load_settings(settings_path, base=scenario.settings, plan=scenario.plan)

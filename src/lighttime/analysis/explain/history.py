@@ -1,5 +1,6 @@
 """Describes each hop, wait, route choice and retransmission of one submission."""
 
+from collections import defaultdict
 from itertools import groupby
 from typing import Final, NamedTuple
 
@@ -179,22 +180,28 @@ def _list_crash_events(run: RecordedRun, node: int, records: list[Record]) -> li
     ]
 
 
-def _list_route_events(
+def _explain_routes(
     run: RecordedRun, node: int, records: list[Record], destination: int
 ) -> list[Event]:
-    """Return the reason for each routing decision, once for fragments that share it."""
-    decisions = {
-        (record["time"], record["peer"]): record
-        for record in filter_records(records, schema.QUEUE)
-        if record["peer"] >= 0 and record["reason"] != schema.HELD_NEIGHBOR_FULL
-    }
+    """Return the reason for each routing decision, once for fragments that share it.
+
+    Clear the `projected_arrival` of those `records` whose next hop cannot achieve it.
+    """
+    decisions = defaultdict[tuple[int, int], list[Record]](list)
+    for record in filter_records(records, schema.QUEUE):
+        if record["peer"] >= 0 and record["reason"] != schema.HELD_NEIGHBOR_FULL:
+            decisions[record["time"], record["peer"]].append(record)
     stores = filter_records(records, schema.STORE)
     previous_hop = stores[0]["peer"] if stores else -1
     events, comparison = [], None
-    for decision in decisions.values():
+    for group in decisions.values():
+        decision = group[-1]
         plan = run.get_known_plan(node, decision["time"])
         if comparison is None or comparison.plan.contacts is not plan.contacts:
             comparison = RouteComparison(run, plan, node, decision["stream"], destination)
+        earliest = comparison.bound_projection(decision)
+        for record in group:
+            record["projected_arrival"] *= record["projected_arrival"] >= earliest
         reason = comparison.describe_choice(decision, previous_hop)
         events.append(_create_event(decision, f"  why: {reason}"))
     return events
@@ -207,6 +214,7 @@ def list_events(
     events = []
     for node, group in groupby(records, lambda record: record["node"]):
         node_records = list(group)
+        route_events = _explain_routes(run, node, node_records, destination)
         queue_times: dict[int, int] = {}
         depths: dict[int, int] = {}
         for record in node_records:
@@ -225,5 +233,5 @@ def list_events(
         if forwards := filter_records(node_records, schema.FORWARD):
             events += _list_session_events(run, node, [record["session"] for record in forwards])
         events += _list_crash_events(run, node, node_records)
-        events += _list_route_events(run, node, node_records, destination)
+        events += route_events
     return sorted(events, key=lambda event: event[:3])

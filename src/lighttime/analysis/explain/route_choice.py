@@ -15,6 +15,7 @@ from lighttime.scenario.intervals import select_rows
 from lighttime.solvers.arrivals import ArrivalFinder, FlowArrivals
 
 _MAX_ALTERNATIVE_COUNT: Final = 3
+_PROJECTION_TOLERANCE: Final = 60 * SECOND  # routers count delays differently
 
 
 class RouteComparison:
@@ -48,6 +49,14 @@ class RouteComparison:
                 if arrival < arrivals.get(peer, NEVER):
                     arrivals[peer] = arrival
         return arrivals
+
+    def bound_projection(self, decision: Record) -> int:
+        """Return the least projected arrival that idle contacts permit via the peer of `decision`.
+
+        A bundle behind its planner's schedule keeps the arrival of a route that it does not take.
+        """
+        arrivals = self._find_arrivals(decision["time"], decision["link_mask"])
+        return arrivals.get(decision["peer"], NEVER) - _PROJECTION_TOLERANCE
 
     def describe_choice(self, decision: Record, previous_hop: int) -> str:
         """Return the router's reason for the QUEUE record `decision`, and the alternatives."""

@@ -18,6 +18,7 @@ from lighttime.replay.runner import Observer, TrialRunner, open_runner
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.selection import is_seed_dependent
 from lighttime.replay.worker import list_trials
+from lighttime.scenario.branch_input import load_scenario_or_run
 from lighttime.scenario.changed_files import format_changed_scenario
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import MAX_SEED, Scenario
@@ -156,6 +157,8 @@ def sweep_scenario(
 ) -> SweepResult:
     """Replay every combination of seed, settings and load, and write the results."""
     options, directory = options or SweepOptions(), Path(output_directory)
+    if not isinstance(scenario, Scenario):
+        scenario = load_scenario_or_run(scenario)
     scenario = prepare_scenario(scenario, options.duration, "sweep")
     variants, loads = _list_variants(scenario, options), list(map(float, options.loads))
     key = options.minimum_key

@@ -112,7 +112,9 @@ def _rank_options(
         dropped = item.products.filter("dropped")
         is_at_risk = ~pl.col("dropped") & (pl.col("on_time_probability") < 1)
         differences: list[Difference] = [
-            estimate_difference(
+            Difference(0.0, 0.0, 0.0, 0, 0)
+            if item is first
+            else estimate_difference(
                 *(item.get_values(name), first.get_values(name), is_random, level),
                 [other.get_values(name) for other in evaluations],
             )
