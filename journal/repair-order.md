@@ -63,3 +63,18 @@ Of the 11, nine are due to the deleted detour, and two to the missing excess. **
 - The program's optimum without the last round trips is 93% of the bound on two of the worst plans with 2% loss. A block then needs about three rounds, for which the bound allows no time.
 - On plans with small stores, a fifth of the quota bytes leave in an earlier pass, and can take the storage of another rover's quota. Forbidding that gains up to 2 points, and loses as much after an outage.
 - A relay that has lost a track keeps receiving its quotas, and a late product had one copy on a pass that was lost silently.
+
+## A cost on plans with deadlines
+
+An independent generator drew 64 Mars weeks of ten nodes and 168 products, with deadlines of 17 to 36 h, no lifetimes, 0.5% loss and 6% damaged passes.
+Over two or four seeds each, 12.5 products were late, against 10.5 at 224d6545 (standard error of the difference: 0.6), and 1.09 undelivered against 0.90 (0.11).
+The three worst plans that were bisected change at 36cd816c, which has two parts:
+
+| Part | Plans | Late products before; after; with that part undone |
+|---|---|---|
+| The schedule of all submissions replaces quotas or no planner, although some of its paths are late | 11 | 6.4; 14.1; 7.3 |
+| No excess over a quota if the forecast fits | 24 of 41 | 11.9; 13.4; 11.6 |
+
+Neither was undone, because each prevents a loss. Refusing a schedule with late paths loses data on 10 of the 44 affected product plans of seeds 20,000 to 21,999.
+Refusing it only if no flow has a lifetime does so on 12 of 260 once their lifetimes are deadlines, because the plan's end binds; it then misses 12% fewer bytes.
+A choice between both planners needs a replay, as `tune` and `report` make.
