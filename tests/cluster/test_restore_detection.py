@@ -4,10 +4,16 @@ import contextlib
 import os
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
 from lighttime.client import Client
+from lighttime.cluster.launch.epoch_change import renew_epoch
+from lighttime.cluster.local.process_lock import is_process_alive
+from lighttime.cluster.manifest import read_manifest
+from lighttime.cluster.remote.hosts_file import read_hosts_file
+from lighttime.plan.errors import InputError
 from tests.support.cluster import find_local_hosts, kill_process, wait_for_status, wait_until
 from tests.support.paced_cluster import Cluster
 from tests.support.restores import restore_files
@@ -95,3 +101,39 @@ def test_second_restore_is_detected(cluster, tmp_path):
     cluster.start_daemons("b")
     cluster.submit_bundle("fifth")
     cluster.check_bundles()
+
+
+def test_restored_lock_file_leaves_one_supervisor(cluster):
+    """A restarted daemon knows its supervisor only by that lock."""
+    cluster.start_run("ab")
+    host = get_host(cluster, "a")
+    lock = host.state.supervisor_lock
+    pid = lock.get_holder()
+    cluster.daemons["a"].command.kill()
+    cluster.start_daemons("a")
+    Path(shutil.copy(lock.path, lock.path.with_name(".restored"))).rename(lock.path)
+    wait_until(
+        lambda: lock.get_holder() == pid or not is_process_alive(pid), "one supervisor is left"
+    )
+    shutil.rmtree(host.state.runtime_directory)
+    cluster.submit_bundle("late")
+    cluster.check_bundles()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/restore-during-an-epoch-change.md",
+)
+def test_restore_is_detected_after_a_daemon_has_killed_its_processes(cluster):
+    cluster.start_run("ab")
+    backup = cluster.copy_disk("b", "backup")
+    cluster.submit_bundle("late")
+    cluster.daemons["a"].cut_power()
+    host = get_host(cluster, "b")
+    host.kill_processes()  # as a lost lease or a new epoch does
+    restore_files(next(backup.glob("runs/*/mirrors")), host.state.mirror_directory, "replaced")
+    cluster.launcher.kill()
+    hosts_file = read_hosts_file(cluster.write_hosts_file("b"))
+    with pytest.raises(InputError, match="host b has an old disk"):
+        renew_epoch(cluster.run_directory, read_manifest(cluster.run_directory), hosts_file)

@@ -202,6 +202,7 @@ class Supervisor:
                 self._reap_children()
                 if not state.is_located_at(path):
                     return False
+                self._renew_lock()
                 absent = [c for c in self._children if not c.is_forked and not c.has_closed]
                 due = [] if state.needs_restart() else list(filter(self._prepare_restart, absent))
                 if self._has_run_reached(PHASE_CLOSED):
@@ -223,6 +224,14 @@ class Supervisor:
             return True
         finally:
             self._write_snapshot()
+
+    def _renew_lock(self) -> None:
+        """Lock the file that a restore has put in place of the locked one, or else exit."""
+        lock = self._state.supervisor_lock
+        if lock.get_holder() != os.getpgrp() and lock.path.exists():
+            lock.close()
+            if not lock.acquire():
+                os._exit(0)  # a later supervisor holds it, and has adopted the children
 
     def _has_live_processes(self) -> bool:
         locks = [*map(self._state.get_node_lock, self._node_indexes), self._state.mirror_lock]
