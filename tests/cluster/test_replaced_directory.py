@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import threading
 
 import msgspec
 import pytest
@@ -12,6 +13,7 @@ from lighttime.client import Client
 from lighttime.cluster.launch import in_process_run, launcher, provisioning
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.local import results
+from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.subprocesses import discard_process, spawn_supervisor
 from lighttime.cluster.manifest import RunError, read_manifest, update_manifest
@@ -21,7 +23,13 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.directory_pin import pin_directory
 from lighttime.plan.errors import InputError
 from lighttime.scenario.resolve import build_run_config
-from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
+from tests.support.cluster import (
+    TIMEOUT_S,
+    find_local_hosts,
+    read_summary,
+    wait_for_status,
+    wait_until,
+)
 from tests.support.live_run import LiveRun, make_chain_scenario
 from tests.support.scenarios import make_flow
 
@@ -50,6 +58,12 @@ def test_launcher_writes_nothing_into_a_replaced_directory(
 ):
     directory, previous_directory = testbed.directory / "run", testbed.directory / "previous"
     operation, expected = getattr(owner, name), {}
+    delete_checkpoints, is_replaced = HostState.delete_checkpoints, threading.Event()
+
+    def delete_after_replacement(state):
+        """The launcher calls this in a thread, concurrently with the audit."""
+        assert is_replaced.wait(TIMEOUT_S)
+        delete_checkpoints(state)
 
     def run_after_replacement(*arguments):
         monkeypatch.setattr(owner, name, operation)
@@ -59,8 +73,10 @@ def test_launcher_writes_nothing_into_a_replaced_directory(
         layout = msgspec.structs.replace(read_manifest(directory).layout, run_id="0" * 16)
         update_manifest(directory, layout=layout)
         expected.update(read_tree(directory))
+        is_replaced.set()
         return operation(*arguments)
 
+    monkeypatch.setattr(HostState, "delete_checkpoints", delete_after_replacement)
     hosts_file = None
     if owner is messages:
         hosts_file = read_hosts_file(testbed.write_hosts_file([testbed.start_daemon("host")]))
