@@ -122,10 +122,17 @@ def test_checkpoint_is_restored_with_queued_commits_and_without_optional_system_
     faults = ["kill_after_checkpoint", "kill_after_checkpoint", "corrupt_checkpoints"]
     assert run.inject_faults(faults[:1]) == faults[:1]
     wait_until(lambda: len(run.list_checkpoints(0)) == 2, "one checkpoint is complete")
-    assert run.inject_faults(faults[1:]) == faults[1:]
+    (host,) = run.list_hosts()
+    restore_count = count_restores(host.state.directory) + len(run.plan.nodes)
+    assert run.inject_faults(faults[1:2]) == faults[1:2]
+    # The statuses are stale until the rollback, so the corruption could otherwise precede it.
+    wait_until(
+        lambda: count_restores(host.state.directory) >= restore_count, "all nodes are restored"
+    )
+    assert run.inject_faults(faults[2:]) == faults[2:]
     check_result(run, expected)
     output = "".join(path.read_text() for path in run.directory.glob("logs/*.log"))
-    assert count_restores(run.directory)
+    assert count_restores(run.directory) >= restore_count
     assert 0 < output.count("ignoring checkpoint") == output.count("it is corrupt")
     assert "StoreError" not in output
 
