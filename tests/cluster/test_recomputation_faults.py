@@ -89,7 +89,9 @@ def test_checkpoint_of_another_input_is_not_restored(testbed, scenario_directory
     plan = replace(run_config.plan, flows=flows)
     save_run_config(replace(run_config, plan=plan), input_directory)
     run.restart_daemon(0)
-    wait_until(lambda: "or input" in host.state.get_log_path("rover").read_text(), "it is rejected")
+    # The first node that rejects a checkpoint restarts the others, which may then log nothing.
+    log_paths = [host.state.get_log_path(node.name) for node in run.plan.nodes]
+    wait_until(lambda: any("or input" in path.read_text() for path in log_paths), "it is rejected")
     wait_for_phase(host, PHASE_FINISHED)
     assert not count_restores(host.state.directory)
 
