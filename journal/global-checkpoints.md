@@ -73,7 +73,7 @@ the disk or the network.
 
 ## What B loses
 
-- A run with a plugin or a capture restarts from 0, and so does a run on one machine that loses a store. Before, only the affected nodes did.
+- A run with a plugin restarts from 0, and so does a run that loses a capture or, on one machine, a store. Before, only the affected nodes did.
 - The store of a fast-forward has mirrors, so it is cleared and refilled by commits. Its checkpoints then no longer match its archive,
   and a second failure in the next 5 s needs the copies, or starts from 0.
 

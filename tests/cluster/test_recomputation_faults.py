@@ -161,15 +161,24 @@ def test_resumed_in_process_run_writes_each_packet_once(tmp_path, scenario_direc
     }
 
 
+@pytest.mark.parametrize("damage", ["none", "flipped capture", "power loss"])
 def test_rollback_of_a_captured_run_writes_each_packet_once(
-    testbed, scenario_directory, monkeypatch
+    testbed, scenario_directory, monkeypatch, damage
 ):
     monkeypatch.setenv(PERIOD_VARIABLE, "20 ms")
     options = ("--pcap", "rover->relay")
     testbed.run_command("run", scenario_directory, "--out", "expected", *options)
     run = finish_without_closing(testbed, scenario_directory, 1, *options)
-    run.cut_power()
+    if damage == "flipped capture":
+        (path,) = run.list_hosts()[0].state.capture_directory.iterdir()
+        path.write_bytes(bytes(byte ^ 1 for byte in path.read_bytes()))
+    if damage == "power loss":
+        run.cut_power()
+    else:
+        run.restart_host(lambda path, size: size)
     run.launcher.wait_for_exit()
+    if damage == "none":
+        assert count_restores(run.directory) == len(run.plan.nodes)
     (path,) = run.directory.glob("pcap/*")
     assert path.read_bytes() == (testbed.directory / "expected/pcap" / path.name).read_bytes()
 

@@ -13,7 +13,7 @@ from typing import Final
 
 from lighttime.emulator import heap_template, payload_kernel, payload_mover
 from lighttime.emulator.application import ApplicationPort
-from lighttime.emulator.capture.recorder import capture_node, delete_captures, sync_captures
+from lighttime.emulator.capture.recorder import capture_node, sync_captures
 from lighttime.emulator.checkpoints.node_checkpoints import NodeCheckpoints
 from lighttime.emulator.client_protocol import get_client_socket_path
 from lighttime.emulator.client_service import ClientService
@@ -246,8 +246,6 @@ def run_node(context: NodeContext) -> None:
         limit_freed_memory()
     checkpoints = NodeCheckpoints(context)
     sync = _create_synchronizer(context, checkpoints)
-    if not sync.is_recovered:  # a run with captures has no checkpoint
-        delete_captures(context.run_config, context.node, context.capture_directory)
     if context.run_config.speed is not None:
         _wake_on_signal(sync.loop)
     capture_node(lambda: sync.node, context.run_config, context.capture_directory)

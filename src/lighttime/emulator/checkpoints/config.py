@@ -55,8 +55,6 @@ def create_codec(
     run_config: RunConfig, input_directory: Path, cluster_key: bytes | None
 ) -> StateCodec | None:
     """Return None if the run writes no checkpoints. Call it in the parent of the node processes."""
-    if run_config.capture is not None:
-        return None
     if read_period_variable() == 0:
         _logger.warning("writing no checkpoints: %s is 0", PERIOD_VARIABLE)
         return None

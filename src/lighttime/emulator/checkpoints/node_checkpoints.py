@@ -15,6 +15,8 @@ import msgspec
 import zstandard
 from xxhash import xxh3_64
 
+from lighttime.emulator.capture.prefixes import list_capture_prefixes
+from lighttime.emulator.capture.recorder import delete_captures
 from lighttime.emulator.checkpoints.barrier import RollbackRequiredError
 from lighttime.emulator.checkpoints.config import StateCodec
 from lighttime.emulator.checkpoints.discarded_rows import DiscardedRows, LedgerMismatchError
@@ -69,6 +71,7 @@ class _Content(msgspec.Struct, array_like=True):
     extents: list[tuple[int, int]]
     sent_counts: dict[int, int]
     received_counts: dict[int, int]
+    captures: list[tuple[int, int]]  # the size and the digest of each capture file
     state: bytes
 
 
@@ -82,6 +85,7 @@ class NodeCheckpoints:
         self._archive_path = get_archive_path(context.store_directory)
         self._archive_hash = xxh3_64()  # of the chunks in the first `_archive_size` bytes
         self._archive_size = 0
+        self._captures = list_capture_prefixes(context)
         self._restored: CheckpointId | None = None
         self._discarded_rows: DiscardedRows | None = None
 
@@ -122,6 +126,7 @@ class NodeCheckpoints:
         checkpoint = self._get_checkpoint()
         if not checkpoint.number:
             delete_checkpoints(self._directory, [])
+            delete_captures(context.run_config, context.node, context.capture_directory)
             if store is None:
                 shutil.rmtree(context.store_directory, ignore_errors=True)
                 (store := context.open_store()).recover()
@@ -204,6 +209,11 @@ class NodeCheckpoints:
     ) -> bytes:
         node, store = sync.node, sync.node.committer.store
         encode = partial(encode_state, node, codec.shared_objects, {"store": store})
+        observer, node.burst_observer = node.burst_observer, None  # it belongs to the process
+        try:
+            state = node.payloads.encode_detached(encode)
+        finally:
+            node.burst_observer = observer
         content = _Content(
             archive_size=self._archive_size,
             archive_digest=self._archive_hash.intdigest(),
@@ -211,7 +221,8 @@ class NodeCheckpoints:
             extents=store.list_used_extents(),
             sent_counts=sync.frame_counts,
             received_counts=sync.inbox.frame_counts,
-            state=node.payloads.encode_detached(encode),
+            captures=[prefix.hash_file() for prefix in self._captures],
+            state=state,
         )
         data = zstandard.compress(msgspec.msgpack.encode(content), _COMPRESSION_LEVEL)
         return HEADER.pack(self._compute_tag(codec, checkpoint, data), self._archive_size) + data
@@ -274,6 +285,9 @@ class NodeCheckpoints:
             store.recover()
         else:
             content = self._refill_store(codec, checkpoint, store)
+        for prefix, (size, digest) in zip(self._captures, content.captures, strict=True):
+            if not prefix.restore_file(size, digest):
+                raise _InvalidCheckpointError("this host lacks a part of the node's capture")
         try:
             node: EmulatedNode = decode_state(content.state, codec.shared_objects, {"store": store})
         except Exception as error:
