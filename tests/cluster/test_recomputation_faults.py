@@ -89,7 +89,9 @@ def test_checkpoint_of_another_input_is_not_restored(testbed, scenario_directory
     plan = replace(run_config.plan, flows=flows)
     save_run_config(replace(run_config, plan=plan), input_directory)
     run.restart_daemon(0)
-    wait_until(lambda: "or input" in host.state.get_log_path("rover").read_text(), "it is rejected")
+    # The first node that rejects a checkpoint restarts the others, which may then log nothing.
+    log_paths = [host.state.get_log_path(node.name) for node in run.plan.nodes]
+    wait_until(lambda: any("or input" in path.read_text() for path in log_paths), "it is rejected")
     wait_for_phase(host, PHASE_FINISHED)
     assert not count_restores(host.state.directory)
 
@@ -169,15 +171,24 @@ def test_resumed_in_process_run_writes_each_packet_once(tmp_path, scenario_direc
     }
 
 
+@pytest.mark.parametrize("damage", ["none", "flipped capture", "power loss"])
 def test_rollback_of_a_captured_run_writes_each_packet_once(
-    testbed, scenario_directory, monkeypatch
+    testbed, scenario_directory, monkeypatch, damage
 ):
     monkeypatch.setenv(PERIOD_VARIABLE, "20 ms")
     options = ("--pcap", "rover->relay")
     testbed.run_command("run", scenario_directory, "--out", "expected", *options)
     run = finish_without_closing(testbed, scenario_directory, 1, *options)
-    run.cut_power()
+    if damage == "flipped capture":
+        (path,) = run.list_hosts()[0].state.capture_directory.iterdir()
+        path.write_bytes(bytes(byte ^ 1 for byte in path.read_bytes()))
+    if damage == "power loss":
+        run.cut_power()
+    else:
+        run.restart_host(lambda path, size: size)
     run.launcher.wait_for_exit()
+    if damage == "none":
+        assert count_restores(run.directory) == len(run.plan.nodes)
     (path,) = run.directory.glob("pcap/*")
     assert path.read_bytes() == (testbed.directory / "expected/pcap" / path.name).read_bytes()
 
