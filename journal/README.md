@@ -16,6 +16,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [block-cost](block-cost.md) | Cost per block and per signal |
 | [bottleneck](bottleneck.md) | One bottleneck, and storage in the bound |
 | [bundle-cost](bundle-cost.md) | Cost per bundle |
+| [calibration](calibration.md) | Calibration from a pass log |
 | [campaign](campaign.md) | Replaying and reading a 780-day campaign |
 | [catch-up-targets](catch-up-targets.md) | Keeping the evidence that a disk is old |
 | [check-speed](check-speed.md) | The time of `check` |
@@ -25,6 +26,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [compilation](compilation.md) | Compiling the core |
 | [confirmed-sequence](confirmed-sequence.md) | Keeping a store's confirmed sequence number outside the store |
 | [congested-plans](congested-plans.md) | Congested plans at 1,000 nodes |
+| [critical-path](critical-path.md) | The critical path of node processes |
 | [custody-bound](custody-bound.md) | The custody bound, and a limit that is no margin |
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |
 | [deadlines](deadlines.md) | Acting on deadlines |
@@ -32,13 +34,17 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [epoch-record](epoch-record.md) | One epoch record, agreed by a majority |
 | [event-cost](event-cost.md) | The cost of an event |
 | [exact-recovery](exact-recovery.md) | Exact recovery |
+| [failover-on-machines](failover-on-machines.md) | Failover on real machines |
+| [failover](failover.md) | Failover with nobody there |
 | [fault-simulation](fault-simulation.md) | Fault simulation |
 | [feasible-witness](feasible-witness.md) | A witness for wide feasible plans |
+| [fewer-events](fewer-events.md) | Fewer events, and fewer objects per event |
 | [find-minimum](find-minimum.md) | The smallest store, lifetime or rate |
 | [first-release-figures](first-release-figures.md) | Figures of the first release |
 | [fixed-width-records](fixed-width-records.md) | Fixed-width store records |
 | [flight-software-exports](flight-software-exports.md) | Exports to ION and HDTN |
 | [fork-deadlock](fork-deadlock.md) | A deadlock after a scripted crash |
+| [global-checkpoints](global-checkpoints.md) | Global checkpoints |
 | [green-delivery](green-delivery.md) | Lost best-effort bytes are not delivered |
 | [handovers](handovers.md) | Partial custody and selective resending |
 | [history-check](history-check.md) | History check |
@@ -49,6 +55,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [input-buffers](input-buffers.md) | Input buffers |
 | [late-binding](late-binding.md) | Late binding |
 | [lazy-recovery](lazy-recovery.md) | Lazy recovery |
+| [link-model](link-model.md) | Link types, shared antennas, linear delays and outages |
 | [links](links.md) | Links for other software |
 | [listed-ranges](listed-ranges.md) | Ranges of listed submissions |
 | [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
@@ -71,12 +78,14 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [profile-guided-build](profile-guided-build.md) | A profile-guided build, and what else an event can lose |
 | [regeneration-evidence](regeneration-evidence.md) | Evidence that payloads moved |
 | [released-bytes](released-bytes.md) | Released bytes across a kill |
+| [repair-order](repair-order.md) | The order of repairs, and what else binds on contended plans |
 | [replay-service](replay-service.md) | One replay service, with speculative replays and disposable workers |
 | [replica-model](replica-model.md) | The model of epochs and replicas |
 | [reports](reports.md) | Reports and failure diagnosis |
 | [reservations](reservations.md) | Reserved paths for sparse forecasts |
 | [resource-estimates](resource-estimates.md) | Estimates of memory and disk |
 | [route-search](route-search.md) | Route search and cache |
+| [routing-cost](routing-cost.md) | The cost of routing at 1,000 nodes |
 | [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |
 | [scale-out](scale-out.md) | Scaling out |
 | [scenario-loading](scenario-loading.md) | Loading scenarios |
@@ -97,8 +106,10 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [synchronization](synchronization.md) | Time synchronization |
 | [tentative-releases](tentative-releases.md) | Tentative releases |
 | [test-stability](test-stability.md) | Intermittent test failures |
+| [three-replicas](three-replicas.md) | Three replicas, and one rule for restores |
 | [time-budget](time-budget.md) | Where the time goes |
 | [time-reference](time-reference.md) | Where a plan's times hold |
+| [timeline](timeline.md) | Timelines, and forking at a change |
 | [tls](tls.md) | TLS between hosts |
 | [transfer-sizes](transfer-sizes.md) | Bundle and block sizes |
 | [transport](transport.md) | Transport |

@@ -80,3 +80,14 @@ That estimate [was too high](critical-path.md).
 | Nodes: waiting for others; granted, without a core | 91.2%; 6.7% | |
 | CPU of `root1`, s | 204 | |
 | Grants, millions; CPU µs each | 37.0; 215 | 4.3; 448 |
+
+## A whole campaign, after global checkpoints (975a21a6)
+
+Seed 412, one run on the idle VM: 679 s and 5,326 CPU seconds for 67.5 million bundles, with 8.2 GB of memory and 29.7 GB written. The target of 600 s is missed.
+
+| Started | Replayed | Audited | Cores: user, idle | Nodes: runnable, waiting for others | Grants, millions; CPU µs each | Busiest node |
+|---|---|---|---|---|---|---|
+| 7.4 s | 666.8 s | 678.8 s | 22%, 76% | 52%, 48% | 26.1; 148 | `operations1`, 604 s with polling |
+
+The [chain of dependent events](critical-path.md) binds: about 350 s of it are events, and the rest is their reads, sends and grants. The extrapolation
+of 580 s was from a seed with ten nodes, and this one has more bundles.
