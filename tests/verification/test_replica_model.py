@@ -121,6 +121,10 @@ SCHEDULES = {
         THREE_DETACHED,
         "run; partition a; resume run bc; kill_nodes a; kill_nodes a; heal +0; cut_link a c",
     ),
+    "installed epoch": (
+        THREE_DETACHED,
+        "run; partition a; resume run bc; partition b +0; erase_mirrors c",
+    ),
     "witness hosts": (UNMIRRORED, "run"),
     "former witnesses": (WITH_VOTER, "run; resume run bc; back_up b; restore b +0; resume run abc"),
     "detected rollback": (

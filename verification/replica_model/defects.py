@@ -127,6 +127,7 @@ DEFECTS = {
     "replacement": (History, "has_frame_of", lambda *_: True),
     "mirror's owner": (ownership, "find_blocking_term", lambda *_: None),
     "fencing": (ownership, "find_blocking_term", ignore_epochs),
+    "installed epoch": (ownership, "check_epoch", lambda *_: None),
     "witness hosts": (witnesses, "list_witness_hosts", lambda layout: [[]] * len(layout.hosts)),
     "former witnesses": (
         *(witnesses, "list_consulted_hosts"),

@@ -212,6 +212,7 @@ class Simulation:
         machine.processes = dict(machine.processes)
         for node_name in node_names or NODE_NAMES:
             machine.disk.mirrors.pop(NODE_NAMES.index(node_name), None)
+            machine.disk.owners.pop(NODE_NAMES.index(node_name), None)  # in the same directory
         self.oracle.record_disk_fault(machine, is_old_copy=False)
 
     def stall_mirror(self, name: str) -> None:
