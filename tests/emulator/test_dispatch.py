@@ -1,6 +1,7 @@
 """Threads stand in for the node processes."""
 
 import os
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -25,6 +26,7 @@ from lighttime.emulator.sync.table import (
     IS_BOUND,
     LAST_SLOT,
     OPEN_SLOT_COUNT,
+    PID,
     SLOT_CORE,
     SLOT_COUNT,
     SLOT_OWNER,
@@ -80,6 +82,25 @@ def test_queued_node_is_woken_when_all_slots_close(single_slot):
     fill_slots(table.slots.ctypes.data, -1)
     wait.result(TIMEOUT_SECONDS)
     assert table.rows[1, LAST_SLOT] == 0
+
+
+def test_process_is_bound_to_the_core_of_its_slot_only_until_it_wakes(tmp_path):
+    table = SyncTable(tmp_path, 1)
+    slots, row = table.slots.ctypes.data, table.rows[0].ctypes.data
+    cores = sorted(os.sched_getaffinity(0))
+    table.slots[0, [SLOT_COUNT, OPEN_SLOT_COUNT]] = 1
+    masks = list(map(slot_control.build_core_mask, (cores, cores[:1])))
+    table.slots[:2, SLOT_CORE : SLOT_CORE + CORE_MASK_WIDTH] = masks
+    with ThreadPoolExecutor(1) as pool:
+        table.rows[0, PID] = thread_id = pool.submit(threading.get_native_id).result()
+        table.rows[0, WAIT_STATE] = IN_FUTEX
+        assert mark_queued(slots, row)
+        write_queue_entry(slots, 1, row)
+        write_queue_length(slots, 1)
+        fill_slots(slots, -1)
+        assert sorted(os.sched_getaffinity(thread_id)) == cores[:1]
+        pool.submit(wait_as_node, table, 0, 0).result(TIMEOUT_SECONDS)
+        assert sorted(os.sched_getaffinity(thread_id)) == cores
 
 
 @pytest.fixture
