@@ -5,12 +5,15 @@ import os
 import shutil
 import signal
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
 from lighttime.client import Client
 from lighttime.cluster.launch.epoch_change import renew_epoch
+from lighttime.cluster.local.inventory import read_commit_extents
 from lighttime.cluster.local.process_lock import is_process_alive
+from lighttime.cluster.local.store_moves import demote_stores
 from lighttime.cluster.manifest import read_manifest
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.plan.errors import InputError
@@ -120,11 +123,6 @@ def test_restored_lock_file_leaves_one_supervisor(cluster):
     cluster.check_bundles()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/restore-during-an-epoch-change.md",
-)
 def test_restore_is_detected_after_a_daemon_has_killed_its_processes(cluster):
     cluster.start_run("ab")
     backup = cluster.copy_disk("b", "backup")
@@ -137,3 +135,32 @@ def test_restore_is_detected_after_a_daemon_has_killed_its_processes(cluster):
     hosts_file = read_hosts_file(cluster.write_hosts_file("b"))
     with pytest.raises(InputError, match="host b has an old disk"):
         renew_epoch(cluster.run_directory, read_manifest(cluster.run_directory), hosts_file)
+
+
+def test_restore_is_detected_after_a_store_has_become_a_mirror(cluster):
+    cluster.start_run("ab")
+    backup = cluster.copy_disk("a", "backup")
+    cluster.submit_bundle("late")
+    cluster.launcher.kill()
+    cluster.daemons["a"].command.kill()
+    host = get_host(cluster, "a")
+    host.kill_processes()
+    state, assignment = host.state, host.state.read_assignment()
+    assert not read_commit_extents(state, 0).has_suspects()
+    restore_stores(backup, host)
+    with patch("lighttime.cluster.local.store_moves.list_demoted_nodes", return_value=[0, 1]):
+        demote_stores(state, assignment)
+    replicas = [item for items in read_commit_extents(state, 0).replicas.values() for item in items]
+    assert {item.is_store for item in replicas if item.is_suspect} == {False}
+
+
+@pytest.mark.parametrize("names", ["ab", "abc"])
+def test_closed_run_leaves_no_versions(cluster, names):
+    cluster.start_run(names)
+    states = [get_host(cluster, name).state for name in names]
+    assert any(any(state.version_directory.iterdir()) for state in states)
+    cluster.check_bundles()
+    wait_until(
+        lambda: not any(state.version_directory.exists() for state in states),
+        "the version directories are removed",
+    )

@@ -158,7 +158,7 @@ def test_lagging_mirror_alone_does_not_restore_a_store(replicas, tmp_path, damag
     with pytest.raises(StoreError, match="may lack confirmed log frames"):
         replicas.create_store("empty").recover()
     assert (tmp_path / "c.old-disk").exists() == (damage == "restored")
-    (tmp_path / "a.version").unlink()  # a failed run loses its shared memory
+    (tmp_path / "a.version").unlink()  # a failed run loses its runtime directory
     replicas.verify_recovery("a")
 
 
@@ -204,6 +204,7 @@ def test_spare_reveals_the_restore_of_a_store_and_its_other_mirror(
         shutil.rmtree(tmp_path / name)
         (tmp_path / f"backup-{name}").rename(tmp_path / name)
         (tmp_path / f"{name}.version").unlink()  # the host has rebooted
+        (tmp_path / f"{name}.retained").unlink(missing_ok=True)
     if is_spare_late:
         replicas.set_fault("d", "dead", True)
         threading.Timer(2, replicas.set_fault, ("d", "dead", False)).start()

@@ -139,6 +139,7 @@ class Daemon:
         self.command.kill()
         for host in find_local_hosts(self.directory):
             host.kill_processes()
+            host.state.remove_version_directory()
 
 
 class Testbed(contextlib.AbstractContextManager):
@@ -169,6 +170,7 @@ class Testbed(contextlib.AbstractContextManager):
             command.kill()
         for host in find_local_hosts(self.directory):
             host.kill_nodes(host.get_status().epoch)
+            host.state.remove_version_directory()
         self._reservations.close()
         exceptions = "\n".join(self.take_exceptions())
         if exceptions and error is not None:

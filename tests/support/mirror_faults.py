@@ -42,7 +42,9 @@ def inject_disk_faults(directory):
 
 def create_guard(directory):
     """Both files are outside `directory`, which a test restores."""
-    return RestoreGuard(Path(f"{directory}.version"), Path(f"{directory}.old-disk"), 0)
+    return RestoreGuard(
+        *(Path(f"{directory}.{name}") for name in ("version", "retained", "old-disk")), 0
+    )
 
 
 def serve_faulty_mirrors(socket_directory, directory, *arguments):

@@ -152,6 +152,7 @@ class FailoverFaults(HostFaults):
         with self._cut_host([False], index):
             system.daemons[index].kill_process()
             system.get_host(index).kill_processes()
+            system.get_host(index).state.remove_version_directory()
             system.testbed.scan_logs()
             if not keeps_disk:
                 shutil.rmtree(system.daemon_directories[index])

@@ -195,6 +195,7 @@ class FaultInjector:
         if not self._kill_service([system.daemons[index] if system.daemons else system.launcher]):
             return False
         system.get_host(index).kill_processes()
+        system.get_host(index).state.remove_version_directory()
         return True
 
     def _inject_host_fault(self, indexes: list[int], inject_fault: Callable[[int], bool]) -> bool:

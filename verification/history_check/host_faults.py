@@ -158,6 +158,7 @@ class HostFaults:
         system = self._system
         system.daemons[index].kill_process()
         system.get_host(index).kill_processes()
+        system.get_host(index).state.remove_version_directory()
         system.testbed.scan_logs()
         yield (directory := system.daemon_directories[index])
         subprocess.run(["sync", "--file-system", directory.parent], check=True)
@@ -203,6 +204,7 @@ class HostFaults:
         kill_holders([lock for lock in locks if lock.path.suffix == ".process"])
         for index, state in zip(indexes, states, strict=True):
             shutil.rmtree(state.runtime_directory, ignore_errors=True)
+            state.remove_version_directory()
             remount_disk(system.disks[index])
         for service in services:
             service.start_process()

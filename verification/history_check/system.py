@@ -274,6 +274,7 @@ class System(contextlib.ExitStack):
         for directory in self.daemon_directories:
             for host in find_local_hosts(directory):
                 host.kill_processes()
+                host.state.remove_version_directory()
 
     def _save_run_files(self) -> None:
         """Copy the files from the disks, which are about to be discarded."""

@@ -100,13 +100,14 @@ class Disk:
     def get_replicas(self, is_mirror: bool) -> dict[int, Replica]:
         return self.mirrors if is_mirror else self.stores
 
-    def demote_stores(self) -> None:
-        """The steps of `store_moves.demote_stores`."""
+    def demote_stores(self) -> list[int]:
+        """The steps of `store_moves.demote_stores`. Return the nodes whose stores have moved."""
 
         def get_version(replica: Replica) -> tuple[int, int, int]:
             history = replica.history
             return max(replica.identity_epoch, history.get_epoch()), history.term, history.sequence
 
+        nodes = []
         for node in shares.list_demoted_nodes(self.layout, self.host):
             store, mirror = self.stores.get(node, Replica()), self.mirrors.get(node, Replica())
             is_newer = mirror.identity_epoch == NO_EPOCH or get_version(store) >= get_version(
@@ -115,6 +116,8 @@ class Disk:
             if store.identity_epoch >= self.layout.required_epoch and is_newer:
                 self.mirrors[node] = self.stores.pop(node)
                 self.owners.pop(node, None)
+                nodes.append(node)
+        return nodes
 
     def list_replicas(self, min_epoch: int) -> list[tuple[int, Replica]]:
         items = (*self.stores.items(), *self.mirrors.items())
@@ -170,6 +173,7 @@ class Machine(Voter):
     running_nodes: set[int] = field(default_factory=set)
     # Of each `RestoreGuard`, by node and whether the replica is a mirror.
     versions: dict[tuple[int, bool], tuple[int, int]] = field(default_factory=dict)
+    retained_versions: dict[tuple[int, bool], tuple[int, int, int]] = field(default_factory=dict)
     installed_epoch: int | None = None  # since the daemon started
 
     def get_inventory(self) -> HostInventory:
@@ -183,12 +187,18 @@ class Machine(Voter):
         is_disk_old = disk.has_old_disk_marker and node not in disk.exempt_nodes
         host = replica.identity_host or self.get_name()
         state = ReplicaState(replica.history, replica.identity_epoch, host, not is_mirror)
-        return restore_guard.classify_replica(state, version, is_disk_old)
+        is_restored = self.is_behind(node, is_mirror)
+        return restore_guard.classify_replica(state, version, is_restored or is_disk_old)
+
+    def is_behind(self, node: int, is_mirror: bool) -> bool:
+        history = self.disk.get_replicas(is_mirror).get(node, Replica()).history
+        return restore_guard.is_behind(history, self.retained_versions.get((node, is_mirror)))
 
     def inspect_replica(self, node: int, is_mirror: bool) -> ReplicaState:
         """The steps of `RestoreGuard.inspect_replica`."""
         state = self.get_replica_state(node, is_mirror)
-        if state.is_suspect and (node, is_mirror) in self.versions and state.history.sequence:
+        has_evidence = (node, is_mirror) in self.versions or self.is_behind(node, is_mirror)
+        if state.is_suspect and has_evidence and state.history.sequence:
             self.mark_disk()
         return state
 
@@ -239,7 +249,10 @@ class Machine(Voter):
         disk.layout, disk.host, disk.failure = layout, host, ""
         self.installed_epoch = layout.epoch
         disk.is_standby = bool(layout.base_epoch_id)
-        disk.demote_stores()
+        for node in disk.demote_stores():
+            self.retained_versions.pop((node, True), None)
+            if version := self.retained_versions.pop((node, False), None):
+                self.retained_versions[node, True] = version
 
     def get_status(self) -> HostStatus:
         disk = self.disk
@@ -364,5 +377,5 @@ class Cluster:
 
     def restart_daemon(self, machine: Machine) -> None:
         machine.kill_processes()
-        machine.installed_epoch = None
+        machine.installed_epoch, machine.retained_versions = None, {}
         machine.is_trusted, machine.incarnation = False, str(next(self.numbers))

@@ -48,6 +48,11 @@ def _list_reliable_replicas(machines: list[Machine], min_epoch: int) -> list[tup
             for (node, is_mirror), version in machine.versions.items()
             if (replica := machine.disk.get_replicas(is_mirror).get(node))
         )
+        is_old |= any(
+            machine.is_behind(node, is_mirror)
+            for is_mirror in (False, True)
+            for node in machine.disk.get_replicas(is_mirror)
+        )
         reliable += [] if is_old else own
     return reliable
 

@@ -141,6 +141,8 @@ class Oracle:
         """`machine` keeps the version of a replica in shared memory."""
         replica = machine.disk.get_replicas(is_mirror)[node]
         machine.versions[node, is_mirror] = replica.history.get_version()[1:]
+        if replica.history.confirmed_sequence:
+            machine.retained_versions[node, is_mirror] = replica.history.get_version()
         self._versioned_operations[machine, node, is_mirror] = replica.operations
 
     def record_opening(self, machine: Machine, node: int, is_mirror: bool) -> None:

@@ -15,6 +15,12 @@ from lighttime.store.history import History
 from lighttime.store.quorum import ReplicaState
 
 _VERSION: Final = struct.Struct("<QQ")  # term and sequence number
+_RETAINED_VERSION: Final = struct.Struct("<qQQ")  # `History.get_version`
+
+
+def is_behind(history: History, retained_version: tuple[int, int, int] | None) -> bool:
+    """The epoch counts, since a copy from a later epoch can have a lower term."""
+    return retained_version is not None and history.get_version() < retained_version
 
 
 def is_suspect(history: History, synced_version: tuple[int, int] | None, is_disk_old: bool) -> bool:
@@ -38,18 +44,31 @@ class RestoreGuard:
 
     `marker_path` is on the disk, and exists once any replica there was found restored. It stands
     for those without a version, except for the nodes that it lists as having caught up since.
+
+    `retained_path` is in shared memory too, but outlasts the host's processes. It has the last
+    synced frame of a replica with confirmed frames, which no rollback or new epoch discards. For a
+    replica without a version it can reveal a restore, but does not verify the replica.
     """
 
-    def __init__(self, version_path: Path, marker_path: Path, node: int) -> None:
+    def __init__(
+        self, version_path: Path, retained_path: Path, marker_path: Path, node: int
+    ) -> None:
         self._node = node
         self._version_path = version_path
+        self._retained_path = retained_path
         self._marker_path = marker_path
-        self._fd: int | None = None
+        self._fds: dict[Path, int] = {}
 
     def read_version(self) -> tuple[int, int] | None:
         with suppress(FileNotFoundError, struct.error):
             term, sequence = _VERSION.unpack(self._version_path.read_bytes())
             return term, sequence
+        return None
+
+    def read_retained_version(self) -> tuple[int, int, int] | None:
+        with suppress(FileNotFoundError, struct.error):
+            epoch, term, sequence = _RETAINED_VERSION.unpack(self._retained_path.read_bytes())
+            return epoch, term, sequence
         return None
 
     def is_disk_old(self) -> bool:
@@ -59,8 +78,9 @@ class RestoreGuard:
     def inspect_replica(self, state: ReplicaState) -> ReplicaState:
         """Classify a replica that no process writes, and mark a restored disk."""
         version = self.read_version()
-        state = classify_replica(state, version, self.is_disk_old())
-        if state.is_suspect and version is not None and state.history.sequence:
+        is_restored = is_behind(state.history, self.read_retained_version())
+        state = classify_replica(state, version, is_restored or self.is_disk_old())
+        if state.is_suspect and (is_restored or version is not None) and state.history.sequence:
             self.mark_disk()
         return state
 
@@ -69,17 +89,21 @@ class RestoreGuard:
         mark_old_disk(self._marker_path)
 
     def record_version(self, history: History) -> None:
-        if self._fd is None:
+        self._write_file(self._version_path, _VERSION.pack(history.term, history.sequence))
+        if history.confirmed_sequence:
+            self._write_file(self._retained_path, _RETAINED_VERSION.pack(*history.get_version()))
+
+    def _write_file(self, path: Path, data: bytes) -> None:
+        if path not in self._fds:
             try:
-                self._fd = os.open(self._version_path, os.O_WRONLY | os.O_CREAT, 0o600)
+                self._fds[path] = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
             except FileNotFoundError:  # the supervisor restarts all processes after a cleanup
                 return
-        os.pwrite(self._fd, _VERSION.pack(history.term, history.sequence), 0)
+        os.pwrite(self._fds[path], data, 0)
 
     def close(self) -> None:
-        if self._fd is not None:
-            os.close(self._fd)
-            self._fd = None
+        while self._fds:
+            os.close(self._fds.popitem()[1])
 
 
 def read_exempt_nodes(marker_path: Path) -> set[int] | None:

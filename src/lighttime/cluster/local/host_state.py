@@ -108,6 +108,17 @@ class StatusTable:
         )
 
 
+def _has_own_directory(path: Path) -> bool:
+    """Return whether `path` exists; raise PermissionError if it is another user's."""
+    try:
+        attributes = path.lstat()
+    except FileNotFoundError:
+        return False
+    if attributes.st_uid != os.geteuid() or not stat.S_ISDIR(attributes.st_mode):
+        raise PermissionError(f"{path} is not a directory of this user")
+    return True
+
+
 class HostState:
     """`directory` is the run directory itself, or a daemon's directory for the run."""
 
@@ -143,6 +154,8 @@ class HostState:
         name = f"lighttime-{run_id}-{attributes.st_dev:x}-{attributes.st_ino:x}"
         root = _SHARED_MEMORY_DIRECTORY if os.access(_SHARED_MEMORY_DIRECTORY, os.W_OK) else "/tmp"
         self.runtime_directory = Path(root, name)
+        # Outlasts `runtime_directory`, until the run is closed or removed; see `RestoreGuard`.
+        self.version_directory = Path(root, f"{name}-versions")
         self.table_path = self.runtime_directory / "status"
         self.mirror_lock = ProcessLock(self.runtime_directory / "mirror.process")
         self.coordinator_lock = ProcessLock(self.runtime_directory / "coordinator.process")
@@ -279,14 +292,17 @@ class HostState:
             temporary_path.write_bytes(bytes(8 * _ROW_WIDTH * node_count))
 
     def has_runtime_directory(self) -> bool:
-        """Return whether the directory exists; raise PermissionError if it is another user's."""
-        try:
-            attributes = self.runtime_directory.lstat()
-        except FileNotFoundError:
-            return False
-        if attributes.st_uid != os.geteuid() or not stat.S_ISDIR(attributes.st_mode):
-            raise PermissionError(f"{self.runtime_directory} is not a directory of this user")
-        return True
+        return _has_own_directory(self.runtime_directory)
+
+    def has_version_directory(self) -> bool:
+        return _has_own_directory(self.version_directory)
+
+    def create_version_directory(self) -> None:
+        if not self.has_version_directory():
+            self.version_directory.mkdir(mode=0o700)
+
+    def remove_version_directory(self) -> None:
+        shutil.rmtree(self.version_directory, ignore_errors=True)
 
     def _is_runtime_directory_foreign(self) -> bool:
         """Return whether it belongs to a user who is not this one or the run's."""
@@ -310,6 +326,10 @@ class HostState:
     def remove_runtime_directory(self) -> None:
         self.kill_processes()
         shutil.rmtree(self.runtime_directory, ignore_errors=True)
+        if self.stop_path.exists() and all(
+            status.phase == context.PHASE_CLOSED for status in self._read_snapshot().values()
+        ):
+            self.remove_version_directory()
 
     def deactivate(self) -> None:
         """Prevent further supervisors from starting."""

@@ -17,7 +17,7 @@ from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.layout import CURRENT_NAME, get_watermark_path, has_files, read_active_segment
 from lighttime.store.log_format import Frame
 from lighttime.store.quorum import ReplicaState
-from lighttime.store.restore_guard import is_suspect
+from lighttime.store.restore_guard import is_behind, is_suspect
 from lighttime.store.watermark import read_watermark
 
 
@@ -106,10 +106,11 @@ def read_commit_extents(
             continue
         # The version never exceeds the log, and the marker precedes a catch-up.
         guard = create_guard(state, node, is_mirror=is_mirror)
-        version = guard.read_version()
+        version, retained_version = guard.read_version(), guard.read_retained_version()
         if not (history := _read_history(directory)).sequence:
             continue
-        is_old = is_suspect(history, version, guard.is_disk_old())
+        is_restored = is_behind(history, retained_version)
+        is_old = is_suspect(history, version, is_restored or guard.is_disk_old())
         replica = ReplicaState(history, identity.epoch, identity.host, not is_mirror, is_old)
         extents.replicas.setdefault(node, []).append(replica)
         if version is None:

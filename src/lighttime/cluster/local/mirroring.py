@@ -11,9 +11,32 @@ from lighttime.store.restore_guard import RestoreGuard
 _STATUS_DIRECTORY_NAME: Final = "mirror-status"
 
 
+def _get_version_name(node: int, *, is_mirror: bool) -> str:
+    return f"{'mirror' if is_mirror else 'store'}-{node}.version"
+
+
 def create_guard(state: HostState, node: int, *, is_mirror: bool) -> RestoreGuard:
-    name = f"{'mirror' if is_mirror else 'store'}-{node}.version"
-    return RestoreGuard(state.runtime_directory / name, state.old_disk_path, node)
+    state.has_version_directory()  # raises if it is another user's
+    name = _get_version_name(node, is_mirror=is_mirror)
+    return RestoreGuard(
+        state.runtime_directory / name, state.version_directory / name, state.old_disk_path, node
+    )
+
+
+def demote_version(state: HostState, node: int) -> None:
+    """Give the retained version of the store of `node` to the mirror that it has become."""
+    if state.has_version_directory():
+        mirror_path = state.version_directory / _get_version_name(node, is_mirror=True)
+        mirror_path.unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            (state.version_directory / _get_version_name(node, is_mirror=False)).rename(mirror_path)
+
+
+def transfer_versions(previous: HostState, state: HostState) -> None:
+    """The directory of `state` has replaced that of `previous`, and may be a backup of it."""
+    with contextlib.suppress(OSError):  # `previous` has none, or `state` has its own
+        previous.version_directory.rename(state.version_directory)
+    previous.remove_version_directory()
 
 
 def record_mirror_status(state: HostState, node: int, status: MirrorStatus) -> None:

@@ -4,6 +4,7 @@ import shutil
 
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.inventory import read_replica_versions
+from lighttime.cluster.local.mirroring import demote_version
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.cluster.placement.shares import list_demoted_nodes
 from lighttime.plan.file_system import sync_path
@@ -35,5 +36,6 @@ def demote_stores(state: HostState, assignment: Assignment) -> None:
         if versions.get((node, False), ()) >= versions.get((node, True), ()):
             shutil.rmtree(state.mirror_directory / str(node), ignore_errors=True)
             directory.rename(state.mirror_directory / str(node))
+            demote_version(state, node)
     for directory in {state.mirror_directory, *(path.parent for path in stores.values())}:
         sync_path(directory)

@@ -150,6 +150,8 @@ class Supervisor:
             for status in state.read_statuses(self._node_indexes):  # with those of the snapshot
                 self._table.get_row(status.node)[STATUS_START_COUNT] = status.start_count
             release_path.touch()
+        if self._layout.mirror_hosts:
+            state.create_version_directory()
         self._exits = ExitRecorder()
         self._is_rollback_due = False
         services = self._services = HostServices(state, assignment, key)

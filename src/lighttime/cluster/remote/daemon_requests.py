@@ -245,6 +245,7 @@ class RequestServer:
         """The assignment stays, to tell a host that returns late that its epoch is over."""
         with hold_file_lock(host.state.control_directory / EXPORT_LOCK_NAME):
             host.end_epoch(host.get_status().epoch)
+            host.state.remove_version_directory()
             host.state.removed_path.touch()
             for path in host.state.directory.iterdir():
                 if path != host.state.control_directory:

@@ -22,7 +22,7 @@ from lighttime.cluster.launch.deployment import (
 from lighttime.cluster.launch.failover import Failover, SiteState
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import HostState
-from lighttime.cluster.local.mirroring import list_awaited_hosts
+from lighttime.cluster.local.mirroring import list_awaited_hosts, transfer_versions
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
@@ -93,6 +93,8 @@ class RunRegistry:
             runtime_directory = HostState(path, run_id).runtime_directory
             if host is None or host.state.runtime_directory != runtime_directory:
                 host = self._hosts[run_id] = VotingHost(path, run_id, self.key)
+                if previous is not None:
+                    transfer_versions(previous.state, host.state)
         if previous is not None and previous is not host:
             previous.kill_processes()
         return host
