@@ -39,7 +39,7 @@ first returns, commits wait for a failover.
 | **Shared memory has each replica's last synced frame** | Chosen. A restore under a running daemon does not touch it, so each replica detects its own rollback, without a peer and however often it is restored. |
 
 A reboot loses that memory. The marker therefore stays, with one meaning: the replicas of this host that have no version in memory do not count.
-A new epoch loses that memory too. At first its nodes ignored the marker, because the change of epoch had judged it; a failover in the model then
+A new epoch keeps it [only as evidence of a restore](bugs/restore-during-an-epoch-change.md). At first its nodes ignored the marker, because the change of epoch had judged it; a failover in the model then
 lost a bundle, since the marker appeared after that judgement. The daemon now lists the replicas that have caught up in the marker, which always counts.
 The targets, the 5 s wait and a restarted host's wait for all its peers are deleted. A lagging mirror is no evidence of an old disk any more; only the
 store, a sole mirror, or a mirror behind its own acknowledgement is.

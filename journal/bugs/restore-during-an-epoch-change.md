@@ -1,13 +1,19 @@
-# A restore under a running daemon is missed while its processes restart
+# A restore under a running daemon was missed while its processes restarted
 
-`RestoreGuard` keeps each replica's last synced frame in the runtime directory, which `LocalHost.kill_processes` deletes: in every new epoch, after a lost
-lease and after a failure. A restore from then until the replica has met its peers is visible only to those peers.
-
-With two workers, a failover leaves no peer. The restored mirror becomes the store, and clients get bundles again or lose them. A client that has kept its
-`Client` raises `RolledBackError`, and the lost host fails the run with `DivergedError` if it returns. Otherwise the audit can pass. Two fault runs that restored a host
-within seconds of a failover ended in those errors.
-
-The daemon could keep the versions across `kill_processes`, but they must then follow a store that `demote_stores` turns into a mirror, and a replica that a
-later epoch discards.
-
-Expected failure: `test_restore_is_detected_after_a_daemon_has_killed_its_processes` in `tests/cluster/test_restore_detection.py`.
+- **Found by:** Two fault runs that restored a host within seconds of a failover.
+- **Symptom:** With two workers, the restored mirror became the store, and clients got bundles again or lost them. Unless a client
+  or the lost host had witnessed a later frame, the audit could pass.
+- **Cause:** `RestoreGuard` kept each replica's last synced frame in the runtime directory, which `LocalHost.kill_processes` deletes: in
+  every new epoch, after a lost lease and after a failure.
+- **Fix:** The guard also writes the epoch, term and sequence number to a second directory in shared memory, which is removed when the run
+  is closed or removed. That record can make a replica suspect, but never verifies one, and a version in the runtime directory outranks it.
+  It moves with a store in `demote_stores`, and to a directory that replaces the run's under a running daemon.
+- **No false suspicion:** A replica without confirmed frames has no record, so a fast-forward can be rolled back. A promoted, re-seeded or
+  forced replica gets a later epoch or term, and overwrites its record. An empty one never marks its disk. In 10,000 schedules of the
+  model, a replica with frames was behind its record in 209, each time on a restored host.
+- **Rejected on paper:** Keeping the versions themselves, which have no epoch: a copy from a later epoch can have a lower term. One record
+  per node: a host can have an outdated store beside a current mirror.
+- **Cost:** One more `pwrite` to shared memory per sync, and a page per replica. A host that never learns of the close keeps the pages until
+  the run's removal or a reboot.
+- **Limit:** A reboot loses the records, and so does a run's directory that gets another inode while its daemon is down.
+- **Test:** `tests/cluster/test_restore_detection.py`, from `test_restore_is_detected_after_a_daemon_has_killed_its_processes` on.

@@ -16,6 +16,7 @@ from lighttime.cluster.local.process_lock import is_process_alive
 from lighttime.cluster.local.store_moves import demote_stores
 from lighttime.cluster.manifest import read_manifest
 from lighttime.cluster.remote.hosts_file import read_hosts_file
+from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.plan.errors import InputError
 from tests.support.cluster import find_local_hosts, kill_process, wait_for_status, wait_until
 from tests.support.paced_cluster import Cluster
@@ -164,3 +165,43 @@ def test_closed_run_leaves_no_versions(cluster, names):
         lambda: not any(state.version_directory.exists() for state in states),
         "the version directories are removed",
     )
+
+
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_versions_apply_to_a_directory_that_replaces_the_run(cluster, is_backup):
+    cluster.start_run("ab")
+    source = cluster.copy_disk("b", "backup")
+    cluster.submit_bundle("late")
+    cluster.launcher.kill()
+    cluster.daemons["a"].cut_power()
+    daemon = cluster.daemons["b"]
+    daemon.command.kill()
+    host = get_host(cluster, "b")
+    host.kill_processes()
+    registry, state = RunRegistry(daemon.directory, b"key"), host.state
+    registry.find_run(state.run_id)
+    if not is_backup:
+        source = shutil.copytree(daemon.directory, cluster.testbed.directory / "copy")
+    state.directory.rename(cluster.testbed.directory / "original")
+    (source / "runs" / state.run_id).rename(state.directory)
+    assert read_commit_extents(registry.find_run(state.run_id).state, 0).has_suspects() == is_backup
+    assert not state.version_directory.exists()
+
+
+def test_forced_epoch_ends_the_suspicion_of_a_backup(cluster):
+    cluster.start_run("ab")
+    backup = cluster.copy_disk("b", "backup")
+    cluster.submit_bundle("late")
+    cluster.daemons["a"].cut_power()
+    host = get_host(cluster, "b")
+    host.kill_processes()
+    restore_files(next(backup.glob("runs/*/mirrors")), host.state.mirror_directory, "replaced")
+    cluster.start_daemons("c")
+    cluster.move_run("bc", "--force")
+    cluster.submit_bundle("forced")
+    wait_until(lambda: not host.state.old_disk_path.exists(), "the marker is deleted")
+    cluster.daemons["c"].cut_power()
+    cluster.start_daemons("c", "d")
+    cluster.move_run("bcd")
+    assert not host.state.old_disk_path.exists()
+    assert not read_commit_extents(host.state, 0).has_suspects()
