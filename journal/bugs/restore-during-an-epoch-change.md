@@ -16,4 +16,5 @@
 - **Cost:** One more `pwrite` to shared memory per sync, and a page per replica. A host that never learns of the close keeps the pages until
   the run's removal or a reboot.
 - **Limit:** A reboot loses the records, and so does a run's directory that gets another inode while its daemon is down.
+  A restored replica that no later epoch has overwritten stays behind its record, and marks its disk again when a node opens it.
 - **Test:** `tests/cluster/test_restore_detection.py`, from `test_restore_is_detected_after_a_daemon_has_killed_its_processes` on.

@@ -204,4 +204,6 @@ def test_forced_epoch_ends_the_suspicion_of_a_backup(cluster):
     cluster.start_daemons("c", "d")
     cluster.move_run("bcd")
     assert not host.state.old_disk_path.exists()
-    assert not read_commit_extents(host.state, 0).has_suspects()
+    extents = read_commit_extents(host.state, host.get_status().epoch)
+    assert extents.replicas
+    assert not extents.has_suspects()
