@@ -92,8 +92,12 @@ SCHEDULES = {
         "restore b +0; resume run ab",
     ),
     "disk check": (TWO_NODES, RESTART_WITHOUT_MIRROR),
-    "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
+    "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; boot a; resume run ab"),
     "synced version": (TWO_HOSTS, RESTORE_WITHOUT_MIRROR),
+    "retained version": (
+        TWO_HOSTS,
+        "run; back_up b; crash a +0; expire_lease b +0; restore_replicas b +0; resume run b",
+    ),
     "read quorum of an epoch": (
         TWO_NODES,
         "run; back_up a; crash a +0; erase_mirrors b x +0; pause a Read; restore a +0; "

@@ -65,6 +65,16 @@ def trust_restarted_voters(survey, inventories, may_lack_start=Survey.may_lack_s
     return may_lack_start(survey, [replace(item, is_continuous=True) for item in inventories])
 
 
+get_replica_state = Machine.get_replica_state
+
+
+def ignore_versions(machine: Machine, node: int, is_mirror: bool) -> ReplicaState:
+    is_suspect = machine.disk.has_old_disk_marker and node not in machine.disk.exempt_nodes
+    is_verified = (node, is_mirror) in machine.versions and not is_suspect
+    state = get_replica_state(machine, node, is_mirror)
+    return replace(state, is_suspect=is_suspect, is_verified=is_verified)
+
+
 def skip_mirrors_after_restart(selection, can_skip=ReplicaSelection.can_skip_mirrors):
     copy = deepcopy(selection)
     copy.add_replica(OWN_REPLICA, replace(selection.replicas[OWN_REPLICA], is_verified=True))
@@ -115,7 +125,8 @@ DEFECTS = {
     "continuous voters": (Survey, "may_lack_start", trust_restarted_voters),
     "disk check": (commit_extents, "has_old_disk", lambda *_: False),
     "old-disk marker": (Machine, "mark_disk", lambda _: None),
-    "synced version": (restore_guard, "is_suspect", lambda _, __, is_disk_old: is_disk_old),
+    "synced version": (Machine, "get_replica_state", ignore_versions),
+    "retained version": (restore_guard, "is_behind", lambda *_: False),
     "read quorum of an epoch": (commit_extents, "has_read_quorum", lambda *_: True),
     "read quorum of a node": (quorum, "has_read_quorum", lambda *_: True),
     "verified store": (ReplicaSelection, "can_skip_mirrors", skip_mirrors_after_restart),

@@ -74,6 +74,7 @@ class Oracle:
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
         self._restored_voters: dict[Fact, set[Voter]] = defaultdict(set)  # that have lost it
         self._detectors: dict[Fact, set[Voter]] = defaultdict(set)  # that have caught up in part
+        self._retained_operations: dict[tuple[Machine, int, object], frozenset[Operation]] = {}
         self._versioned_operations: dict[tuple[Machine, int, bool], frozenset[Operation]] = {}
         self._outdated_replicas: dict[Voter, list[Replica]] = {}  # that show the host's restore
 
@@ -143,14 +144,20 @@ class Oracle:
         machine.versions[node, is_mirror] = replica.history.get_version()[1:]
         if replica.history.confirmed_sequence:
             machine.retained_versions[node, is_mirror] = replica.history.get_version()
+            self._retained_operations[machine, node, replica.history.get_version()] = (
+                replica.operations
+            )
         self._versioned_operations[machine, node, is_mirror] = replica.operations
 
     def record_opening(self, machine: Machine, node: int, is_mirror: bool) -> None:
         replica = machine.disk.get_replicas(is_mirror).get(node)
-        if replica and (node, is_mirror) in machine.versions:
-            for operation in self._versioned_operations[machine, node, is_mirror]:
-                if operation not in replica.operations:
-                    self._detectors[operation].add(machine)
+        operations: frozenset[Operation] = frozenset()
+        if (node, is_mirror) in machine.versions:
+            operations = self._versioned_operations[machine, node, is_mirror]
+        elif version := machine.retained_versions.get((node, is_mirror)):
+            operations = self._retained_operations[machine, node, version]
+        for operation in operations - replica.operations if replica else ():
+            self._detectors[operation].add(machine)
 
     def record_first_installation(self, machine: Machine, directory: RunDirectory) -> None:
         """An empty disk has received its assignment from the launcher of `directory`.
