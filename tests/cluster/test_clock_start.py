@@ -200,7 +200,9 @@ def test_rollback_between_two_service_records_loses_no_bundle(
     delay_path.touch()  # the relay's failure ends the server of the source's mirror
     for name, daemon in daemons.items():
         testbed.start_daemon(name, daemon.port)
-    wait_for_phase(source, PHASE_CLOSED if is_stopped else PHASE_CONNECTING)
+    # `PHASE_CONNECTING` ends with the first grant, so a poll may miss it.
+    phases = [PHASE_CLOSED] if is_stopped else [PHASE_CONNECTING, PHASE_RUNNING]
+    wait_until(lambda: source.get_status().nodes[0].phase in phases, "the source has recovered")
     delay_path.unlink()
     wait_until(lambda: relay.state.get_node_lock(1).get_holder(), "the relay has restarted")
     assert relay.get_status().nodes[0].phase < PHASE_CONNECTING  # it awaits a new epoch
