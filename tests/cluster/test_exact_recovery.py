@@ -56,6 +56,24 @@ if "lighttime.cluster.local.supervisor" in sys.orig_argv:
     from lighttime.cluster.local import resources
     resources.MIN_TEMPLATE_PROCESS_COUNT = 2
 """
+# Kills node 0 once, before its second checkpoint. Each restored node then writes one wrong row.
+RESTORE_WRONG_STATE = """
+import os, pathlib, signal
+from lighttime.emulator.checkpoints import node_checkpoints
+from lighttime.emulator.checkpoints.node_checkpoints import NodeCheckpoints
+marker = pathlib.Path(__file__).parent / "killed"
+write_checkpoint, decode_state = NodeCheckpoints.write_checkpoint, node_checkpoints.decode_state
+def exit_once(checkpoints, sync):
+    if sync.node.index == 0 and checkpoints._get_checkpoint().number == 2 and not marker.exists():
+        marker.touch()
+        os.kill(os.getpid(), signal.SIGKILL)
+    write_checkpoint(checkpoints, sync)
+def decode_wrong_state(*arguments):
+    node = decode_state(*arguments)
+    node.context.ledger.record_commit(node.now)
+    return node
+NodeCheckpoints.write_checkpoint, node_checkpoints.decode_state = exit_once, decode_wrong_state
+"""
 
 
 @pytest.fixture(scope="module")
@@ -135,6 +153,17 @@ def test_checkpoint_is_restored_with_queued_commits_and_without_optional_system_
     assert count_restores(run.directory) >= restore_count
     assert 0 < output.count("ignoring checkpoint") == output.count("it is corrupt")
     assert "StoreError" not in output
+
+
+def test_checkpoint_that_restores_another_state_does_not_change_the_digest(
+    testbed, ring, expected, monkeypatch, customize_python
+):
+    monkeypatch.setenv(PERIOD_VARIABLE, "20 ms")
+    customize_python(RESTORE_WRONG_STATE)
+    testbed.run_command("run", ring, "--out", "run", "--payload", "virtual")
+    assert read_summary(testbed.directory / "run")["digest"] == expected["digest"]
+    exceptions = testbed.take_exceptions()
+    assert exceptions and all("LedgerMismatchError" in text for text in exceptions)
 
 
 def test_resume_unpickles_no_checkpoint_of_another_user(testbed, ring, expected, monkeypatch):

@@ -25,25 +25,6 @@ from tests.support.cluster import read_summary, wait_for_phase, wait_until
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 from verification.exact_recovery import FaultyRun, compute_expected_result, count_restores
 
-# Kills node 0 once, before its second checkpoint. Each restored node then writes one wrong row.
-RESTORE_WRONG_STATE = """
-import os, pathlib, signal
-from lighttime.emulator.checkpoints import node_checkpoints
-from lighttime.emulator.checkpoints.node_checkpoints import NodeCheckpoints
-marker = pathlib.Path(__file__).parent / "killed"
-write_checkpoint, decode_state = NodeCheckpoints.write_checkpoint, node_checkpoints.decode_state
-def exit_once(checkpoints, sync):
-    if sync.node.index == 0 and checkpoints._get_checkpoint().number == 2 and not marker.exists():
-        marker.touch()
-        os.kill(os.getpid(), signal.SIGKILL)
-    write_checkpoint(checkpoints, sync)
-def decode_wrong_state(*arguments):
-    node = decode_state(*arguments)
-    node.context.ledger.record_commit(node.now)
-    return node
-NodeCheckpoints.write_checkpoint, node_checkpoints.decode_state = exit_once, decode_wrong_state
-"""
-
 
 def finish_without_closing(testbed, scenario_directory, host_count, *options):
     """Return a run on daemons whose nodes have finished, and whose launcher is dead."""
@@ -65,17 +46,6 @@ def finish_with_copies(testbed, scenario_directory, monkeypatch):
         table = SyncTable(host.state.runtime_directory, len(run.plan.nodes))
         wait_until(partial(has_saved_checkpoints, table), "the last checkpoint is copied")
     return run
-
-
-def test_checkpoint_that_restores_another_state_does_not_change_the_digest(
-    testbed, scenario_directory, expected_digest, monkeypatch, customize_python
-):
-    monkeypatch.setenv(PERIOD_VARIABLE, "20 ms")
-    customize_python(RESTORE_WRONG_STATE)
-    testbed.run_command("run", scenario_directory, "--out", "run", "--payload", "virtual")
-    assert read_summary(testbed.directory / "run")["digest"] == expected_digest
-    exceptions = testbed.take_exceptions()
-    assert exceptions and all("LedgerMismatchError" in text for text in exceptions)
 
 
 def test_checkpoint_of_another_input_is_not_restored(testbed, scenario_directory, monkeypatch):
