@@ -23,7 +23,7 @@ from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.scenario.model import Scenario
 from tests.support.cluster import get_node_pids, kill_process, wait_for_status
 from tests.support.live_run import PLAN_END, LiveRun, start_live_run
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 class Workload(NamedTuple):
@@ -49,9 +49,9 @@ TIMEOUT_S = 900
 
 def build_scenario(workload: Workload, bundle_count: int) -> Scenario:
     """The backlog waits for a late contact to `sink`, while `probe` is always reachable."""
-    contacts = both_ways("source", "relay", 0, PLAN_END, 1e9, 0.01)
-    contacts += both_ways("relay", "probe", 0, PLAN_END, 1e9, 0.01)
-    contacts += both_ways("relay", "sink", PLAN_END - 1000, PLAN_END, 1e9, 0.01)
+    contacts = make_bidirectional_contacts("source", "relay", 0, PLAN_END, 1e9, 0.01)
+    contacts += make_bidirectional_contacts("relay", "probe", 0, PLAN_END, 1e9, 0.01)
+    contacts += make_bidirectional_contacts("relay", "sink", PLAN_END - 1000, PLAN_END, 1e9, 0.01)
     count = bundle_count // max(1, workload.flow_count)
     interval = workload.duration / count
     flow = make_flow("source", "sink", size=PAYLOAD_SIZE, count=count, interval=interval)

@@ -9,7 +9,7 @@ from itertools import chain, pairwise
 from random import Random
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 from verification.fault_scenarios import (
     FAULT_PHASE_END,
     PRIMARY_TYPE,
@@ -37,9 +37,13 @@ def _draw_contacts(random: Random, first: str, second: str) -> list[tuple]:
     """Return a permanent link, or hourly passes."""
     values = (1e6, random.choice([1, 1, 20]), random.choice([0, 0, 0.01]))
     if random.random() < 0.85:
-        return both_ways(first, second, FIRST_CONTACT, RECOVERY_PHASE_END, *values)
+        return make_bidirectional_contacts(
+            first, second, FIRST_CONTACT, RECOVERY_PHASE_END, *values
+        )
     starts = range(random.randrange(FIRST_CONTACT, 3600), RECOVERY_PHASE_END - 3600, 3600)
-    passes = [both_ways(first, second, start, start + 1800, *values) for start in starts]
+    passes = [
+        make_bidirectional_contacts(first, second, start, start + 1800, *values) for start in starts
+    ]
     return [contact for contacts in passes for contact in contacts]
 
 
@@ -99,7 +103,7 @@ def _draw_distant_contacts(random: Random, hop: tuple, delay: float, period: int
             duration = random.randint(480, 900)
             windows = [(start, start + duration) for start in range(offset, end, period)]
         for window in windows:
-            contacts += both_ways(*hop, *window, *values)
+            contacts += make_bidirectional_contacts(*hop, *window, *values)
     return contacts
 
 

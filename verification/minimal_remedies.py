@@ -80,21 +80,21 @@ class PlanCheck:
         path = output_directory / "remedies" / remedy.name / REQUEST_NAME
         lines, settings_path = path.read_text().splitlines(), output_directory / "settings.toml"
 
-        def is_cured(request: list[str], seed: int | None) -> bool:
+        def meets_delivery_target(request: list[str], seed: int | None) -> bool:
             outcome = self.replay_request(request, settings_path, seed)
             permits_late = any(".lifetime=" in line for line in request)
             permits_late &= remedy.validation.permits_late
             return outcome.is_complete if permits_late else outcome.is_on_time
 
         self.counts["verified remedies"] += remedy.validation.has_passed
-        self.record_check("remedy holds", is_cured(lines, None), lines)
+        self.record_check("remedy holds", meets_delivery_target(lines, None), lines)
         samples = remedy.validation.samples[:COMPARED_SAMPLE_COUNT]
         for sample, stated in zip(samples, remedy.validation.outcomes, strict=False):
             outcome = self.replay_request(lines, settings_path, sample.seed)
             self.record_check("sample agrees", outcome.missed_bytes == stated.missed_bytes, lines)
         seeds = [None, *(sample.seed for sample in remedy.samples)]
         for rest in _drop_parts(lines, remedy.changes) if remedy.is_minimal else ():
-            is_needed = not all(is_cured(rest, seed) for seed in seeds)
+            is_needed = not all(meets_delivery_target(rest, seed) for seed in seeds)
             self.record_check("part of remedy is needed", is_needed, rest)
         if remedy.name == "deferred-products" and remedy.is_fitted_to_required:
             before = self.replay_request([], settings_path)

@@ -35,7 +35,12 @@ from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers.bottleneck import assess_capacity
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 from tests.support.small_networks import make_random_relay_scenario, make_random_scenario
 
 MIN_EXPLAINED_SHARE: Final = 0.9
@@ -60,7 +65,7 @@ def make_random_pass_scenario(random: Random) -> Scenario:
         start = random.uniform(0, 600)
         while start < _END - 1000:
             end = start + random.uniform(60, 500)
-            contacts += both_ways(*hop, start, end, rate, delay)
+            contacts += make_bidirectional_contacts(*hop, start, end, rate, delay)
             start = end + random.uniform(300, 1500)
     flows = [
         make_flow(

@@ -58,7 +58,7 @@ def drive_clients(simulation: Simulation, node: EmulatedNode, random: Random) ->
     delivery = node.agent.delivery
     is_draining = simulation.now > FAULT_PHASE_END * SECOND
     for _ in range(MAX_READ_COUNT if is_draining else random.choice([0, 0, 2])):
-        delivery.hand_over(SERVICE)
+        delivery.move_to_mailbox(SERVICE)
     if is_draining or random.random() < 0.5:
         last_number = delivery.get_mailbox("bundles", SERVICE).get_last_number()
         delivery.acknowledge_bundles(SERVICE, last_number)

@@ -12,11 +12,13 @@ from lighttime.plan.constants import MILLISECOND, SECOND
 from tests.support.audit_cases import LedgerEditor, write_run_directory
 from tests.support.commands import capture_command, run_main
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from tests.support.stores import flip_byte
 
 RUN_CONFIG = make_run_config(
-    both_ways("a", "b", 0, 2000), [make_flow("a", "b", count=10, interval=100)], end=2000
+    make_bidirectional_contacts("a", "b", 0, 2000),
+    [make_flow("a", "b", count=10, interval=100)],
+    end=2000,
 )
 
 
@@ -62,7 +64,7 @@ def test_report_never_passes_a_damaged_ledger(tmp_path, damage_file):
 
 
 def test_wall_clock_error_of_a_short_link_is_stated():
-    contacts = both_ways("a", "b", 0, 3000, 1e6, 0.6)
+    contacts = make_bidirectional_contacts("a", "b", 0, 3000, 1e6, 0.6)
     editor = LedgerEditor(make_run_config(contacts, [make_flow("a", "b")], speed=60))
     editor.add_to_fields(1, schema.RECEIVE, wall_delay=5 * MILLISECOND)
     verdict = format_verdict(editor.audit_ledgers())

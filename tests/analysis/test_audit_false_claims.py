@@ -17,7 +17,12 @@ from tests.support.audit_cases import (
     run_and_audit,
 )
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 from verification.simulated_clients import store_submission
 
 
@@ -49,7 +54,10 @@ def test_node_with_unlimited_storage_must_not_refuse_for_lack_of_storage():
 )
 def test_only_a_route_through_transit_nodes_refutes_a_hold(non_transit, expected):
     """The ledgers of one run are audited against plans that differ in the relay's `transit`."""
-    contacts = [*both_ways("rover", "relay", 10, 900), *both_ways("relay", "earth", 10, 900)]
+    contacts = [
+        *make_bidirectional_contacts("rover", "relay", 10, 900),
+        *make_bidirectional_contacts("relay", "earth", 10, 900),
+    ]
     flows = [
         make_flow("rover", "relay", size=100_000, priority=BULK),
         make_flow("rover", "earth", start=600, priority=EXPEDITED),
@@ -66,8 +74,8 @@ def test_only_a_route_through_transit_nodes_refutes_a_hold(non_transit, expected
 )
 def test_only_a_route_that_the_node_knew_refutes_a_hold(update_time, informed_nodes, expected):
     """A plan update adds the downlink. The bulk bundle leaves at 10 s, during the hold."""
-    uplink = both_ways("rover", "relay", 10, 900)
-    contacts = [*uplink, *both_ways("relay", "earth", 300, 900)]
+    uplink = make_bidirectional_contacts("rover", "relay", 10, 900)
+    contacts = [*uplink, *make_bidirectional_contacts("relay", "earth", 300, 900)]
     flows = [
         make_flow("rover", "relay", size=100_000, priority=BULK),
         make_flow("rover", "earth", start=600, priority=EXPEDITED),
@@ -86,7 +94,10 @@ def test_rate_above_the_planned_one_refutes_no_hold():
         make_flow("rover", "earth", size=100, priority=EXPEDITED),
         make_flow("rover", "earth", size=100_000, start=600, priority=EXPEDITED),
     ]
-    contacts = [*both_ways("rover", "relay", 0, 2000), *both_ways("relay", "earth", 0, 2000, 100)]
+    contacts = [
+        *make_bidirectional_contacts("rover", "relay", 0, 2000),
+        *make_bidirectional_contacts("relay", "earth", 0, 2000, 100),
+    ]
     faults = [make_fault("relay", "earth", rate=1_000_000)]
     settings = ["routing.algorithm=sabr"]  # `balanced` holds no fragment that fits by itself
     summary = run_and_audit(make_run_config(contacts, flows, faults=faults, settings=settings))
@@ -111,8 +122,8 @@ def test_contact_that_loses_too_much_refutes_no_hold(loss, size):
 def test_bookings_of_earlier_sections_explain_a_hold(monkeypatch, row_count):
     """The downlink has the volume for 11 of the 12 images."""
     contacts = [
-        *both_ways("rover", "relay", 0, 4000, 256_000),
-        *both_ways("relay", "earth", 3000, 3600, 8000),
+        *make_bidirectional_contacts("rover", "relay", 0, 4000, 256_000),
+        *make_bidirectional_contacts("relay", "earth", 3000, 3600, 8000),
     ]
     flows = [
         make_flow("rover", "earth", size=50_000, count=12, interval=60, priority=EXPEDITED),
@@ -126,16 +137,16 @@ def test_bookings_of_earlier_sections_explain_a_hold(monkeypatch, row_count):
 
 def test_route_of_an_earlier_section_refutes_a_hold(monkeypatch):
     """Only the first bulk burst is in time for the downlink, whose light time spans sections."""
-    uplink = both_ways("rover", "relay", 10, 900)
+    uplink = make_bidirectional_contacts("rover", "relay", 10, 900)
     flows = [
         make_flow("rover", "earth", size=100, priority=BULK),
         make_flow("rover", "relay", count=5, start=350, interval=20, priority=BULK),
         make_flow("rover", "earth", start=600, priority=EXPEDITED),
     ]
-    contacts = [*uplink, *both_ways("relay", "earth", 200, 900)]
+    contacts = [*uplink, *make_bidirectional_contacts("relay", "earth", 200, 900)]
     editor = LedgerEditor(make_run_config(contacts, flows, end=1000))
     hold_expedited_bundle(-1)(editor)
-    contacts = [*uplink, *both_ways("relay", "earth", 200, 400, 1e6, 200)]
+    contacts = [*uplink, *make_bidirectional_contacts("relay", "earth", 200, 400, 1e6, 200)]
     editor.run_config = make_run_config(contacts, flows, end=1000)
     assert "priority.withheld" in list_failed_checks(editor.audit_ledgers())
     divide_ledgers_at_every_commit(monkeypatch)

@@ -21,7 +21,12 @@ from tests.support.audit_cases import (
     run_and_audit,
 )
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 from tests.support.small_networks import make_random_run_config
 
 
@@ -136,9 +141,9 @@ def test_premature_retransmissions_are_spurious():
 def test_airtime_of_refused_blocks_is_counted():
     """Two sources fill one relay before either can learn of the other's traffic."""
     contacts = [
-        *both_ways("a", "relay", 0, 900, 1e6, 100),
-        *both_ways("b", "relay", 0, 900, 1e6, 110),
-        *both_ways("relay", "earth", 1000, 1100),
+        *make_bidirectional_contacts("a", "relay", 0, 900, 1e6, 100),
+        *make_bidirectional_contacts("b", "relay", 0, 900, 1e6, 110),
+        *make_bidirectional_contacts("relay", "earth", 1000, 1100),
     ]
     flows = [make_flow(source, "earth", size=600_000) for source in "ab"]
     options = {"storage": {"relay": 1_000_000}, "settings": ["routing.algorithm=cgr"]}
@@ -154,7 +159,7 @@ def test_airtime_of_refused_blocks_is_counted():
 def test_rate_check_is_exact_beyond_64_bit_products():
     flow = make_flow("a", "b", size=3_000_000_000)
     settings = ["max_bundle_size=3 GB"]
-    contacts = both_ways("a", "b", 0, 900, 10e9)
+    contacts = make_bidirectional_contacts("a", "b", 0, 900, 10e9)
     summary = run_passing(
         make_run_config(contacts, [flow], payload_mode="virtual", settings=settings)
     )
@@ -163,7 +168,7 @@ def test_rate_check_is_exact_beyond_64_bit_products():
 
 def test_paced_run_reports_its_wall_clock_delay_error():
     run_config = make_run_config(
-        both_ways("a", "b", 0, 3000, 1e6, 600), [make_flow("a", "b")], speed=60
+        make_bidirectional_contacts("a", "b", 0, 3000, 1e6, 600), [make_flow("a", "b")], speed=60
     )
     editor = LedgerEditor(run_config)
     editor.add_to_fields(1, schema.RECEIVE, wall_delay=SECOND // 2)
@@ -186,7 +191,10 @@ def test_paths_are_measured_on_delivered_bundles():
 
 
 def test_bundle_that_a_relay_has_already_forwarded_is_spurious():
-    contacts = [*both_ways("a", "b", 0, 3000, 1e6, 200), *both_ways("b", "c", 0, 3000, 1e8, 0.01)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 3000, 1e6, 200),
+        *make_bidirectional_contacts("b", "c", 0, 3000, 1e8, 0.01),
+    ]
     settings = ["timers.policy=fixed", "timers.round_trip=500s", "timers.custody_timeout=250s"]
     flows = [make_flow("a", "c", size=200_000)]
     summary = run_passing(make_run_config(contacts, flows, settings=settings))

@@ -19,14 +19,14 @@ from lighttime.tuner.sweep.output import build_frame, format_sweep
 from lighttime.tuner.sweep.result import Margin, SweepResult
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run, get_block
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 OFFERED_SIZE = 500_000
 
 
 def create_green_run(directory, green_size=90_000, **options):
     flows = [make_flow("a", "b", count=5, size=100_000, green_size=green_size, **options)]
-    contacts = both_ways("a", "b", 0, 900, 1e6, 1, 0.2)
+    contacts = make_bidirectional_contacts("a", "b", 0, 900, 1e6, 1, 0.2)
     return create_run(directory, make_run_config(contacts, flows, payload_mode="virtual"))
 
 
@@ -67,7 +67,7 @@ def test_summary_without_the_green_outcome_is_corrected(run, arrived_size, tmp_p
 @pytest.mark.parametrize("max_bundle_size", ["1MB", "30kB"])
 def test_progress_of_a_node_omits_missing_bytes(tmp_path, max_bundle_size):
     flows = [make_flow("a", "b", count=5, size=100_000, green_size=90_000)]
-    contacts = both_ways("a", "b", 0, 900, 1e6, 1, 0.2)
+    contacts = make_bidirectional_contacts("a", "b", 0, 900, 1e6, 1, 0.2)
     run_config = make_run_config(contacts, flows, settings=[f"max_bundle_size={max_bundle_size}"])
     simulation = Simulation(run_config)
     simulation.run_until(run_config.plan.end)

@@ -23,7 +23,7 @@ from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config_files import save_run_config
 from tests.support.cluster import TIMEOUT_S, read_summary, wait_until
 from tests.support.live_run import make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 
 
 def receive_items(receiver, count):
@@ -253,7 +253,9 @@ def test_position_beyond_the_mailbox_is_an_error(client, kind):
 def test_unpaced_and_missing_runs_are_rejected(tmp_path):
     with pytest.raises(InputError, match="not a run directory"):
         Client(tmp_path, timeout=0)
-    save_run_config(make_run_config(both_ways("rover", "relay", 0, 10)), tmp_path / "input")
+    save_run_config(
+        make_run_config(make_bidirectional_contacts("rover", "relay", 0, 10)), tmp_path / "input"
+    )
     with pytest.raises(InputError, match="--speed max"):
         Client(tmp_path)
 

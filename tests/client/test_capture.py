@@ -16,14 +16,19 @@ from lighttime.emulator.capture.pcap_file import CaptureFile
 from lighttime.emulator.capture.recorder import capture_simulation
 from lighttime.emulator.capture.selection import select_capture
 from lighttime.emulator.in_process import Simulation, run_in_process
-from lighttime.emulator.pattern import get_pad
+from lighttime.emulator.pattern import get_payload_pattern
 from lighttime.ledger.schema import TRANSMIT
 from lighttime.plan.errors import InputError
 from lighttime.protocol.bp.decoder import decode_bundle
 from lighttime.protocol.bp.encoder import BLOCK_GREEN_GAPS
 from tests.support.live_run import run_tshark
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 from tests.support.small_networks import make_random_run_config
 
 IP_AND_UDP_HEADER_SIZE = 28
@@ -36,9 +41,9 @@ def make_varied_run_config(green_size=6000, checkpoint_interval=4):
     """Return a replay with fragments, green parts, repairs, expiry and both cancellations."""
     return make_run_config(
         [
-            *both_ways("rover", "relay", 0, 3000, 1e6, 1, 0.05),
-            *both_ways("rover", "lander", 100, 3000),
-            *both_ways("relay", "earth", 0, 3000, 1e6, 20, 0.05),
+            *make_bidirectional_contacts("rover", "relay", 0, 3000, 1e6, 1, 0.05),
+            *make_bidirectional_contacts("rover", "lander", 100, 3000),
+            *make_bidirectional_contacts("relay", "earth", 0, 3000, 1e6, 20, 0.05),
         ],
         [
             make_flow("rover", "earth", count=10, size=300),
@@ -143,14 +148,19 @@ def test_pyd3tn_parses_bundles_signals_and_reports(capture_directory):
             ]
             gaps = cbor2.loads(green_blocks[0].data)[1:] if green_blocks else []
             for index, (start, end) in enumerate(pairwise([0, *gaps, len(payload)])):
-                assert payload[start:end] in (bytes(end - start) if index % 2 else get_pad())
+                assert payload[start:end] in (
+                    bytes(end - start) if index % 2 else get_payload_pattern()
+                )
             kinds["fragment" if bundle.is_fragmented else "whole"] += 1
     assert set(kinds) == {"report", "signal", "fragment", "whole"}
 
 
 @pytest.mark.parametrize("numbers", [(23, 24, 3), (70_000, 2, 3)])
 def test_relay_with_another_number_width_sends_whole_bundles(tmp_path, numbers):
-    contacts = [*both_ways("rover", "relay", 0, 300), *both_ways("relay", "earth", 0, 300)]
+    contacts = [
+        *make_bidirectional_contacts("rover", "relay", 0, 300),
+        *make_bidirectional_contacts("relay", "earth", 0, 300),
+    ]
     run_config = make_run_config(contacts, [make_flow("rover", "earth", count=5, size=300)])
     nodes = [
         structs.replace(node, number=number)
@@ -173,7 +183,7 @@ def test_report_about_a_fragment_has_its_offset_and_length(capture_directory):
 def test_block_with_the_replication_flag_is_in_every_fragment(tmp_path):
     flow = make_flow("a", "b", size=3000, green_size=500)
     run_config = make_run_config(
-        both_ways("a", "b", 0, 900), [flow], settings=["max_bundle_size=1 kB"]
+        make_bidirectional_contacts("a", "b", 0, 900), [flow], settings=["max_bundle_size=1 kB"]
     )
     capture_run(run_config, tmp_path, ["a->b"])
     block_types = [
@@ -186,18 +196,21 @@ def test_block_with_the_replication_flag_is_in_every_fragment(tmp_path):
 def test_series_is_captured_as_its_fragments(tmp_path):
     flow = make_flow("a", "b", submissions=[(0, 100), (1, 400_000)])
     settings = ["max_bundle_size=70 kB", "routing.planner=none"]
-    capture_run(make_run_config(both_ways("a", "b", 0, 900), [flow], settings=settings), tmp_path)
+    capture_run(
+        make_run_config(make_bidirectional_contacts("a", "b", 0, 900), [flow], settings=settings),
+        tmp_path,
+    )
     bundles = map(cbor2.loads, reassemble_bundles(tmp_path))
     fragments = [blocks for blocks in bundles if blocks[0][1] & BundleProcFlag.IS_FRAGMENT]
     assert [blocks[0][8] for blocks in fragments] == list(range(0, 400_000, 70_000))
     assert len({tuple(blocks[0][6]) for blocks in fragments}) == 1
-    assert b"".join(blocks[-1][4] for blocks in fragments) == get_pad()[400_000:800_000]
+    assert b"".join(blocks[-1][4] for blocks in fragments) == get_payload_pattern()[400_000:800_000]
 
 
 def test_only_unfragmented_bundles_have_the_ccsds_custody_block(tmp_path):
     flows = [make_flow("a", "b", size=3000), make_flow("a", "b", size=500, name="small")]
     run_config = make_run_config(
-        both_ways("a", "b", 0, 900), flows, settings=["max_bundle_size=1 kB"]
+        make_bidirectional_contacts("a", "b", 0, 900), flows, settings=["max_bundle_size=1 kB"]
     )
     capture_run(run_config, tmp_path, ["a->b"])
     bundles = map(cbor2.loads, reassemble_bundles(tmp_path))
@@ -208,7 +221,7 @@ def test_only_unfragmented_bundles_have_the_ccsds_custody_block(tmp_path):
 @pytest.mark.parametrize("epoch_ms", [0, (1 << 32) - 1000])
 def test_early_epoch_gives_valid_bundles(tmp_path, epoch_ms):
     flow = make_flow("a", "b", count=3, interval=60)
-    run_config = make_run_config(both_ways("a", "b", 200, 900), [flow])
+    run_config = make_run_config(make_bidirectional_contacts("a", "b", 200, 900), [flow])
     capture_run(
         replace(run_config, plan=replace(run_config.plan, epoch_ms=epoch_ms)), tmp_path, ["a->b"]
     )
@@ -247,7 +260,7 @@ def test_encoded_sizes_equal_the_sizes_charged_as_airtime(tmp_path, seed):
 
 def test_capture_is_limited_to_the_chosen_links_and_times(tmp_path):
     run_config = make_run_config(
-        both_ways("rover", "relay", 0, 1000),
+        make_bidirectional_contacts("rover", "relay", 0, 1000),
         [make_flow("rover", "relay", count=10, interval=60)],
         payload_mode="virtual",
     )
@@ -294,10 +307,12 @@ def test_restarted_writer_removes_the_zeros_of_a_power_loss(tmp_path, has_record
 def test_listed_submissions_that_share_a_header_have_their_own_size_time_and_payload(tmp_path):
     rows = [(1, 23), (2, 24), (3, 1500), (5, 255), (8, 256)]
     flows = [make_flow("a", "b", submissions=rows)]
-    capture_run(make_run_config(both_ways("a", "b", 10, 100), flows), tmp_path, ["a->b"])
+    capture_run(
+        make_run_config(make_bidirectional_contacts("a", "b", 10, 100), flows), tmp_path, ["a->b"]
+    )
     bundles = [Bundle.parse(data) for data in reassemble_bundles(tmp_path)][: len(rows)]
     payloads = [bundle.payload_block.data for bundle in bundles]
     assert [len(payload) for payload in payloads] == [size for _, size in rows]
-    assert b"".join(payloads) in get_pad() * 2
+    assert b"".join(payloads) in get_payload_pattern() * 2
     times = [bundle.primary_block.creation_time.time.timestamp() for bundle in bundles]
     assert [round(time - times[0]) + 1 for time in times] == [time for time, _ in rows]

@@ -19,21 +19,26 @@ from lighttime.scenario.run_config_files import load_run_config
 from tests.support.archives import extract_archive
 from tests.support.cluster import TIMEOUT_S, wait_until
 from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 
 SIZE = 900_000
 PASS_VOLUME = 480_000
 SHORT_PASSES = [
     contact
     for start in range(0, 300_000, 600)
-    for contact in both_ways("rover", "earth", start, start + 120, 32_000)
+    for contact in make_bidirectional_contacts("rover", "earth", start, start + 120, 32_000)
 ]
 
 
 def make_relay_scenario(start, end, pass_count=1, **options):
-    relay = both_ways("relay", "earth", 0, PLAN_END)
+    relay = make_bidirectional_contacts("relay", "earth", 0, PLAN_END)
     for offset in range(0, 2000 * pass_count, 2000):
-        relay += both_ways("rover", "relay", start + offset, end + offset, 2e6)
+        relay += make_bidirectional_contacts("rover", "relay", start + offset, end + offset, 2e6)
     return make_scenario(SHORT_PASSES + relay, end=PLAN_END, **options)
 
 
@@ -81,7 +86,9 @@ def test_file_arrives_through_short_passes_after_the_only_wide_one(tmp_path):
 
 
 def test_size_is_kept_if_the_short_passes_cannot_carry_the_submission():
-    contacts = both_ways("rover", "relay", 0, PLAN_END) + both_ways("relay", "earth", 0, PLAN_END)
+    contacts = make_bidirectional_contacts(
+        "rover", "relay", 0, PLAN_END
+    ) + make_bidirectional_contacts("relay", "earth", 0, PLAN_END)
     run_config = build_run_config(make_scenario(SHORT_PASSES[:2] + contacts, end=PLAN_END))
     header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, 10_000 * SECOND, SIZE, 0, SIZE, 0)
     assert FragmentSizer(run_config, 0).limit_fragment_size(header, 1_000_000, 0) == 1_000_000
@@ -139,9 +146,9 @@ def test_files_that_miss_the_wide_passes_take_short_ones(tmp_path, pass_count, i
 
 @pytest.mark.parametrize("stored_size", [150_000_000, 10**12])
 def test_submissions_behind_a_backlog_take_few_route_searches(monkeypatch, stored_size):
-    contacts = both_ways("a", "b", 0, 10, 256_000)
+    contacts = make_bidirectional_contacts("a", "b", 0, 10, 256_000)
     for start in range(100, 100_000, 100):
-        contacts += both_ways("a", "b", start, start + 10, 256_000)
+        contacts += make_bidirectional_contacts("a", "b", start, start + 10, 256_000)
     contacts.append(("c", "a", 4000, 4060, 2000))  # 15 kB, on no route from a to b
     sizer = FragmentSizer(make_run_config(contacts, payload_mode="virtual"), 0)
     header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, 10**6 * SECOND, 100_000, 0, 100_000, 0)
@@ -152,11 +159,13 @@ def test_submissions_behind_a_backlog_take_few_route_searches(monkeypatch, store
 
 def make_small_pass_sizer():
     """Two passes of 1 MB, and 1,000 passes of 5 kB at intervals of 1,000 s."""
-    contacts = both_ways("rover", "earth", 0, 10, 4000) + both_ways("relay", "earth", 0, 10**6)
+    contacts = make_bidirectional_contacts(
+        "rover", "earth", 0, 10, 4000
+    ) + make_bidirectional_contacts("relay", "earth", 0, 10**6)
     for start in range(1000, 10**6, 1000):
-        contacts += both_ways("rover", "earth", start, start + 10, 4000)
+        contacts += make_bidirectional_contacts("rover", "earth", start, start + 10, 4000)
     for start in (900_000, 901_000):
-        contacts += both_ways("rover", "relay", start, start + 10, 800_000)
+        contacts += make_bidirectional_contacts("rover", "relay", start, start + 10, 800_000)
     return FragmentSizer(make_run_config(contacts, payload_mode="virtual"), 0)
 
 
@@ -211,9 +220,9 @@ def test_submission_whose_fragments_fit_no_relay_is_refused(tmp_path, endpoint, 
 
 def make_small_relay_scenario(source_storage, relay_storage, direct_pass=(0, 0.001)):
     """The plan has a path without the relay, with one short pass."""
-    contacts = both_ways("rover", "earth", *direct_pass)
+    contacts = make_bidirectional_contacts("rover", "earth", *direct_pass)
     for nodes in (("rover", "relay"), ("relay", "earth")):
-        contacts += both_ways(*nodes, 0, PLAN_END, 1e8)
+        contacts += make_bidirectional_contacts(*nodes, 0, PLAN_END, 1e8)
     storage = {"rover": source_storage, "relay": relay_storage}
     return make_scenario(contacts, end=PLAN_END, storage=storage)
 
@@ -247,7 +256,9 @@ def test_submission_that_only_an_ended_pass_could_carry_is_refused(tmp_path):
 
 def test_fragments_fit_in_the_relay_although_a_flow_has_no_route(tmp_path):
     def make_contacts(end):
-        return both_ways("rover", "relay", 0, end, 1e8) + both_ways("relay", "earth", 0, end, 1e8)
+        return make_bidirectional_contacts(
+            "rover", "relay", 0, end, 1e8
+        ) + make_bidirectional_contacts("relay", "earth", 0, end, 1e8)
 
     flow = make_flow("rover", "earth", size=900_000, start=PLAN_END - 1000)
     options = {"storage": {"relay": 100_000}, "end": PLAN_END, "actual": make_contacts(PLAN_END)}

@@ -23,7 +23,7 @@ from tests.support.cluster import (
     wait_until,
 )
 from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 
 IDLE_S = MAX_IDLE_CHECKS + 3
 SPEED = 1000
@@ -107,7 +107,9 @@ def test_receiver_that_is_paused_in_a_short_call_stays_active(tmp_path, monkeypa
 
 
 def test_receiver_whose_reply_waits_for_a_paused_mirror_keeps_its_bundles(tmp_path):
-    scenario = make_scenario(both_ways("rover", "earth", 0, PLAN_END), end=PLAN_END)
+    scenario = make_scenario(
+        make_bidirectional_contacts("rover", "earth", 0, PLAN_END), end=PLAN_END
+    )
     write_files(tmp_path / "scenario", format_scenario(scenario))
     with Testbed(tmp_path) as testbed:
         start_cluster(testbed, "scenario", 2, SPEED)
@@ -132,7 +134,9 @@ def test_receiver_whose_reply_waits_for_a_paused_mirror_keeps_its_bundles(tmp_pa
 def test_bundles_that_expire_just_before_the_end_of_the_plan_are_reported(tmp_path):
     """A node routes a submission 20 to 40 ms after accepting it: here, minutes of plan time."""
     speed, end = 50_000, 200_000
-    scenario = make_scenario(both_ways("rover", "earth", 0, end, 1e8, 600), end=end)
+    scenario = make_scenario(
+        make_bidirectional_contacts("rover", "earth", 0, end, 1e8, 600), end=end
+    )
     with start_live_run(tmp_path, scenario, speed=speed) as run, Client(run.directory) as client:
         receipts = []
         with contextlib.suppress(RunEndedError):
@@ -148,7 +152,7 @@ def test_receiver_that_connected_during_a_downtime_is_active_from_the_restart(
     tmp_path, signal_number
 ):
     crash_s, restart_s = 10 * SPEED, 20 * SPEED
-    contacts = both_ways("rover", "earth", PLAN_END // 2, PLAN_END)
+    contacts = make_bidirectional_contacts("rover", "earth", PLAN_END // 2, PLAN_END)
     crashes = [("earth", crash_s, restart_s - crash_s)]
     scenario = make_scenario(contacts, end=PLAN_END, crashes=crashes)
     with start_live_run(tmp_path, scenario, speed=SPEED) as run, Client(run.directory) as client:
@@ -168,7 +172,7 @@ def test_receiver_that_connected_during_a_downtime_is_active_from_the_restart(
 def test_receiver_that_a_crash_disconnects_is_active_after_the_restart(tmp_path):
     """The paused node runs the arrival and the crash in one step, and then the expiry."""
     speed, arrival_s = 120, 1500
-    contacts = both_ways("rover", "earth", 900, PLAN_END, 1e8, arrival_s - 900)
+    contacts = make_bidirectional_contacts("rover", "earth", 900, PLAN_END, 1e8, arrival_s - 900)
     scenario = make_scenario(contacts, end=PLAN_END, crashes=[("earth", arrival_s + 20, 10)])
     with start_live_run(tmp_path, scenario, speed=speed) as run, Client(run.directory) as client:
         probes = [client.submit("rover", "rover:9", b"") for _ in range(3)]

@@ -10,7 +10,7 @@ from tests.support.cluster import TIMEOUT_S, wait_until
 from tests.support.commands import capture_command, run_main
 from tests.support.held_files import write_held_files
 from tests.support.live_run import PLAN_END, start_live_run
-from tests.support.scenarios import both_ways, make_fault, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_fault, make_scenario
 from tests.support.stores import damage_payload
 
 SIZES = {"read": 10, "unacknowledged": 20, "waiting": 5_000_000, "empty": 0, "stranded": 2_500_000}
@@ -22,8 +22,8 @@ def select_contents(*names):
 
 
 def test_bundles_and_reports_can_be_fetched_after_a_stop(tmp_path, capsys):
-    contacts = both_ways("rover", "earth", 0, PLAN_END, 1e8, 30)
-    contacts += both_ways("rover", "lander", PLAN_END - 100, PLAN_END)
+    contacts = make_bidirectional_contacts("rover", "earth", 0, PLAN_END, 1e8, 30)
+    contacts += make_bidirectional_contacts("rover", "lander", PLAN_END - 100, PLAN_END)
     scenario = make_scenario(contacts, faults=[make_fault("earth", "rover")])
 
     def run_command(name, *options, expected_status=0):

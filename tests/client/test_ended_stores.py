@@ -16,7 +16,7 @@ from tests.support.cluster import TIMEOUT_S
 from tests.support.commands import capture_command
 from tests.support.held_files import write_held_files
 from tests.support.live_run import PLAN_END, start_live_run
-from tests.support.scenarios import both_ways, make_fault, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_fault, make_scenario
 from tests.support.stores import damage_payload, fail_reads
 
 RED_SIZE = 500
@@ -27,7 +27,7 @@ NODE_NAMES = ("rover", "earth")
 @pytest.fixture(scope="module")
 def stopped_run(tmp_path_factory):
     """A run in which both nodes hold `CONTENTS`, and those payloads with the gaps of earth."""
-    contacts = both_ways("rover", "earth", 0, PLAN_END, 1e8, 30, 0.05)
+    contacts = make_bidirectional_contacts("rover", "earth", 0, PLAN_END, 1e8, 30, 0.05)
     scenario = make_scenario(contacts, faults=[make_fault("earth", "rover")])  # no custody signal
     with start_live_run(tmp_path_factory.mktemp("stopped"), scenario) as run:
         with Client(run.directory) as client, client.open_receiver("earth") as receiver:

@@ -18,7 +18,7 @@ from tests.support.cluster import (
 )
 from tests.support.commands import capture_command
 from tests.support.live_run import PLAN_END, start_live_run
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 from tests.support.stores import damage_payload
 
 SIZE = 20_000
@@ -29,7 +29,9 @@ def make_payload(name):
 
 
 def make_pair_scenario():
-    return make_scenario(both_ways("rover", "earth", 0, PLAN_END, 1e8, 30), end=PLAN_END)
+    return make_scenario(
+        make_bidirectional_contacts("rover", "earth", 0, PLAN_END, 1e8, 30), end=PLAN_END
+    )
 
 
 def submit_and_damage(client, store_directory, source, destination, green_sizes):

@@ -24,7 +24,7 @@ from tests.support.cluster import TIMEOUT_S
 from tests.support.commands import capture_command, run_main
 from tests.support.held_files import write_held_files
 from tests.support.live_run import PLAN_END, start_live_run
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 
 BUNDLES = [
     SimpleNamespace(number=number, creation_time=1.0, name=name, size=4, payload=name.encode())
@@ -130,7 +130,7 @@ def test_kill_at_any_system_call_repeats_and_skips_nothing(
         resolve_uncertain_files(directory, names)
         with OutputDirectory(directory, "mailbox") as output:
             assert sorted(names + save_bundles(output)) == list(CONTENTS)
-            output.forget_bundles(BUNDLES)
+            output.remove_saved_records(BUNDLES)
         assert read_files(directory).items() <= CONTENTS.items()
         if not was_killed:
             break
@@ -171,7 +171,7 @@ def test_linked_file_that_was_moved_and_edited_is_not_repeated(
     resolve_uncertain_files(linked_directory, received_names)
     with OutputDirectory(linked_directory, "mailbox") as output:
         assert received_names + save_bundles(output) == list(CONTENTS)
-        output.forget_bundles(BUNDLES)
+        output.remove_saved_records(BUNDLES)
     assert read_files(linked_directory).items() <= CONTENTS.items()
     assert not list(linked_directory.glob(".*"))
 
@@ -205,7 +205,9 @@ def test_second_process_cannot_stage_the_same_mailbox(tmp_path):
 @pytest.fixture(scope="module")
 def ended_directory(tmp_path_factory):
     """Four unnamed bundles for earth, of which two are acknowledged and one is still at rover."""
-    scenario = make_scenario(both_ways("rover", "earth", PLAN_END - 100, PLAN_END))
+    scenario = make_scenario(
+        make_bidirectional_contacts("rover", "earth", PLAN_END - 100, PLAN_END)
+    )
     with start_live_run(tmp_path_factory.mktemp("ended"), scenario) as run:
         with Client(run.directory) as client, client.open_receiver("earth") as receiver:
             client.submit("rover", "earth", b"4")
@@ -237,7 +239,9 @@ def test_killed_recv_repeats_nothing_after_the_run_is_renamed(
 
 
 def test_extract_fails_if_a_fragment_is_gone(tmp_path, capsys):
-    scenario = make_scenario(both_ways("rover", "earth", PLAN_END - 100, PLAN_END))
+    scenario = make_scenario(
+        make_bidirectional_contacts("rover", "earth", PLAN_END - 100, PLAN_END)
+    )
     with start_live_run(tmp_path, scenario) as run:
         with Client(run.directory) as client:
             client.submit("rover", "earth", bytes(3_000_000))

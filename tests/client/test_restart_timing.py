@@ -18,7 +18,7 @@ from tests.support.cluster import (
     wait_for_status,
 )
 from tests.support.live_run import PLAN_END, start_live_run
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 
 DELAY_S = 30
 PAUSE_S = 1
@@ -28,7 +28,9 @@ PAUSE_S = 1
 def paused_run(tmp_path):
     """A run that lags by over `PAUSE_S` because node lander is paused; a client; the node pids."""
     link = (0, PLAN_END, 1e8, DELAY_S)
-    contacts = both_ways("rover", "earth", *link) + both_ways("rover", "lander", *link)
+    contacts = make_bidirectional_contacts("rover", "earth", *link) + make_bidirectional_contacts(
+        "rover", "lander", *link
+    )
     scenario = make_scenario(contacts, end=PLAN_END)
     with start_live_run(tmp_path, scenario, speed=5000) as run, Client(run.directory) as client:
         run.wait_for_nodes("rover", "earth")
@@ -74,7 +76,9 @@ def test_maximum_lag_survives_a_host_restart(paused_run):
 
 
 def test_idle_node_restarts_after_its_last_event_time(tmp_path):
-    scenario = make_scenario(both_ways("rover", "earth", 0, PLAN_END), end=PLAN_END)
+    scenario = make_scenario(
+        make_bidirectional_contacts("rover", "earth", 0, PLAN_END), end=PLAN_END
+    )
     with start_live_run(tmp_path, scenario, speed=1000) as run:
         wait_for_status(run.directory, "running", lambda status: status.plan_time_s > 3000)
         run.kill_node("rover")
@@ -100,7 +104,9 @@ def test_waiting_receiver_misses_nothing_when_its_node_is_paused_or_killed(
 
 
 def test_restored_backup_reuses_no_bundle_id(tmp_path):
-    scenario = make_scenario(both_ways("rover", "earth", 0, PLAN_END), end=PLAN_END)
+    scenario = make_scenario(
+        make_bidirectional_contacts("rover", "earth", 0, PLAN_END), end=PLAN_END
+    )
     with start_live_run(tmp_path, scenario) as run:
         bundle_ids = set()
         for index in range(3):

@@ -8,7 +8,7 @@ from lighttime.client.output_directory import OutputDirectory
 from tests.support.cluster import wait_for_status, wait_until
 from tests.support.commands import run_main
 from tests.support.live_run import PLAN_END, start_live_run
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 
 
 class SimulatedKill(BaseException):
@@ -26,8 +26,8 @@ def read_files(directory):
 
 
 def test_file_arrives_once_although_the_relay_that_holds_it_is_killed(tmp_path):
-    contacts = both_ways("rover", "relay", 0, PLAN_END, 1e8, 0.02)
-    contacts += both_ways("relay", "earth", 0, PLAN_END, 1e5, 600, 0.001)
+    contacts = make_bidirectional_contacts("rover", "relay", 0, PLAN_END, 1e8, 0.02)
+    contacts += make_bidirectional_contacts("relay", "earth", 0, PLAN_END, 1e5, 600, 0.001)
     contents = {"image 1.raw": Random(0).randbytes(2_500_000)}
     paths = write_inputs(tmp_path, contents)
     # The relay may hold the file for only 2.8 s, so the kill must not wait for `send` to exit.

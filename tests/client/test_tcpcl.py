@@ -17,7 +17,7 @@ from lighttime.emulator.tcpcl.selection import select_listeners
 from lighttime.plan.errors import InputError
 from tests.support.cluster import TIMEOUT_S, reserve_port, wait_for_status, wait_until
 from tests.support.live_run import make_chain_scenario, run_tshark, start_live_run
-from tests.support.scenarios import both_ways, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 from tests.support.tcpcl_peer import NO_RESOURCES, NOT_ACCEPTABLE, TRANSFER_MRU, Peer
 
 
@@ -215,7 +215,7 @@ def test_hdtn_transfers_a_file(live_run, ports, tmp_path):
     ],
 )
 def test_invalid_listener_is_rejected(options, speed, message):
-    run_config = make_run_config(both_ways("rover", "relay", 0, 10), speed=speed)
+    run_config = make_run_config(make_bidirectional_contacts("rover", "relay", 0, 10), speed=speed)
     with socket.create_server(("127.0.0.1", 0)) as server, pytest.raises(InputError, match=message):
         select_listeners(
             run_config, [text.format(port=server.getsockname()[1]) for text in options]

@@ -12,7 +12,7 @@ from tests.client.test_tcpcl import make_bundle
 from tests.support.cluster import TIMEOUT_S, reserve_port, wait_for_status
 from tests.support.commands import run_main
 from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 from tests.support.stores import damage_payload
 from tests.support.tcpcl_peer import Peer
 
@@ -86,7 +86,9 @@ def test_intact_copy_replaces_a_damaged_one(listening_run, tmp_path, command, is
 
 def test_extract_prefers_an_intact_copy_at_its_source(tmp_path):
     payload = Random(0).randbytes(20_000)
-    scenario = make_scenario(both_ways("rover", "earth", PLAN_END - 1, PLAN_END), end=PLAN_END)
+    scenario = make_scenario(
+        make_bidirectional_contacts("rover", "earth", PLAN_END - 1, PLAN_END), end=PLAN_END
+    )
     with reserve_port() as first, reserve_port() as second:
         options = [f"--tcpcl=rover:{first}", f"--tcpcl=earth:{second}"]
         with start_live_run(tmp_path, scenario, *options) as run:

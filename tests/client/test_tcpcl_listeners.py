@@ -28,7 +28,12 @@ from tests.support.cluster import (
     wait_for_status,
 )
 from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 from tests.support.tcpcl_peer import Peer
 
 
@@ -234,7 +239,7 @@ def test_connection_of_another_user_is_refused(monkeypatch, caplog):
     monkeypatch.setattr(service, "find_tcp_peer_user", lambda _: os.geteuid() + 1)
     port = Mock(is_starting=lambda: False, max_descriptor=sys.maxsize)
     with reserve_port() as number, contextlib.closing(EventLoop()) as loop:
-        run_config = make_run_config(both_ways("rover", "earth", 0, 10))
+        run_config = make_run_config(make_bidirectional_contacts("rover", "earth", 0, 10))
         run_config = replace(run_config, tcpcl_listeners=[TcpclListener(0, number, [200])])
         (listener,) = service.open_listeners(run_config, 0)
         tcpcl = service.TcpclService(loop, port, run_config, 0, [listener])
@@ -245,7 +250,9 @@ def test_connection_of_another_user_is_refused(monkeypatch, caplog):
 
 
 def test_idle_node_answers_after_a_fast_forward(tmp_path):
-    scenario = make_scenario(both_ways("rover", "earth", PLAN_END // 2, PLAN_END), end=PLAN_END)
+    scenario = make_scenario(
+        make_bidirectional_contacts("rover", "earth", PLAN_END // 2, PLAN_END), end=PLAN_END
+    )
     with reserve_port() as port:
         options = ["--fast-forward", "1h", "--tcpcl", f"rover:{port}:100"]
         with start_live_run(tmp_path, scenario, *options, speed=10) as run:
@@ -256,7 +263,9 @@ def test_idle_node_answers_after_a_fast_forward(tmp_path):
 
 def test_port_is_open_during_a_fast_forward(tmp_path):
     flow = make_flow("rover", "earth", size=100, interval=5, count=PLAN_END // 5)
-    scenario = make_scenario(both_ways("rover", "earth", 0, PLAN_END), [flow], end=PLAN_END)
+    scenario = make_scenario(
+        make_bidirectional_contacts("rover", "earth", 0, PLAN_END), [flow], end=PLAN_END
+    )
     with reserve_port() as port:
         options = ["--fast-forward", f"{PLAN_END - 1}s", "--tcpcl", f"rover:{port}:100"]
         with start_live_run(tmp_path, scenario, *options) as run:

@@ -8,7 +8,7 @@ from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import Testbed, read_summary
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 @pytest.fixture
@@ -32,10 +32,14 @@ def write_scenario(directory, end):
     """Write a lossy plan with traffic in both directions and a scripted crash of the relay."""
     contacts = []
     for start in range(0, end, 1800):
-        contacts += both_ways("rover", "relay", start + 100, start + 500, 2e6, 0.02, 0.01)
-        contacts += both_ways("relay", "station", start + 600, start + 1500, 1e6, 120, 0.01)
+        contacts += make_bidirectional_contacts(
+            "rover", "relay", start + 100, start + 500, 2e6, 0.02, 0.01
+        )
+        contacts += make_bidirectional_contacts(
+            "relay", "station", start + 600, start + 1500, 1e6, 120, 0.01
+        )
     scenario = make_scenario(
-        contacts + both_ways("station", "operations", 0, end, 1e8, 0.15),
+        contacts + make_bidirectional_contacts("station", "operations", 0, end, 1e8, 0.15),
         [
             make_flow("rover", "operations", count=200, size=20_000, interval=60),
             make_flow("operations", "rover", count=20, size=300, interval=600, priority=EXPEDITED),

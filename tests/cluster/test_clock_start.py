@@ -19,7 +19,7 @@ from tests.support.cluster import (
     wait_for_status,
     wait_until,
 )
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 DELAYED_CLOCK = """
 import os
@@ -53,7 +53,9 @@ def start_with_paused_relay(testbed, customize_python):
     customize_python(DELAYED_CLOCK.format(path=str(permission_path)))
 
     def start_run(*options):
-        contacts = both_ways("a", "b", 0, 10**6, 1e6, 10) + both_ways("b", "c", 900_000, 10**6)
+        contacts = make_bidirectional_contacts(
+            "a", "b", 0, 10**6, 1e6, 10
+        ) + make_bidirectional_contacts("b", "c", 900_000, 10**6)
         scenario = make_scenario(contacts, [make_flow("a", "c", count=50, interval=10)])
         write_files(testbed.directory / "scenario", format_scenario(scenario))
         launcher = testbed.start_command(
@@ -107,8 +109,10 @@ def cut_power_between_records(testbed, customize_python):
         path = testbed.directory / "start-clock"
         customize_python(DELAYED_CLOCK.format(path=str(path)) + customization)
         testbed.expected_exception = "^FencedError"
-        contacts = both_ways("a", "b", 0, 10**6, 1e6, 0) + both_ways("b", "c", 0, 10**6, 1e6, 30)
-        contacts += both_ways("c", "d", 0, 10**6, 1e6, 5)
+        contacts = make_bidirectional_contacts(
+            "a", "b", 0, 10**6, 1e6, 0
+        ) + make_bidirectional_contacts("b", "c", 0, 10**6, 1e6, 30)
+        contacts += make_bidirectional_contacts("c", "d", 0, 10**6, 1e6, 5)
         flows = [make_flow(*pair, count=466, size=2000, interval=3) for pair in ("ad", "db")]
         write_files(testbed.directory / "scenario", format_scenario(make_scenario(contacts, flows)))
         daemons = {name: testbed.start_daemon(name) for name in "xy"}
@@ -176,7 +180,9 @@ def test_rollback_between_two_service_records_loses_no_bundle(
         + DELAYED_RELAY.format(path=str(delay_path))
     )
     testbed.expected_exception = "^FencedError"
-    contacts = both_ways("a", "b", 0, 900, 1e6, 1) + both_ways("b", "c", 900_000, 10**6)
+    contacts = make_bidirectional_contacts("a", "b", 0, 900, 1e6, 1) + make_bidirectional_contacts(
+        "b", "c", 900_000, 10**6
+    )
     scenario = make_scenario(contacts, [make_flow("a", "c", count=50, interval=10)])
     write_files(testbed.directory / "scenario", format_scenario(scenario))
     run_directory = testbed.directory / "run"

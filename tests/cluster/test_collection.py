@@ -46,12 +46,14 @@ from tests.support.cluster import (
 )
 from tests.support.commands import capture_command
 from tests.support.live_run import PLAN_END, start_live_run
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 from tests.support.stores import damage_payload, fail_reads, flip_byte
 from verification.exact_recovery import FaultyRun
 
 CONTENTS = {name: Random(name).randbytes(100_000) for name in ("first", "second")}
-LATE_SCENARIO = make_scenario(both_ways("rover", "earth", PLAN_END - 100, PLAN_END))
+LATE_SCENARIO = make_scenario(
+    make_bidirectional_contacts("rover", "earth", PLAN_END - 100, PLAN_END)
+)
 
 
 class SimulatedKill(BaseException):

@@ -30,7 +30,7 @@ from tests.support.cluster import (
     wait_for_status,
     wait_until,
 )
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 from verification.exact_recovery import (
     DETACHED_STORE_ERROR,
     FaultyRun,
@@ -79,10 +79,12 @@ NodeCheckpoints.write_checkpoint, node_checkpoints.decode_state = exit_once, dec
 @pytest.fixture(scope="module")
 def ring(tmp_path_factory):
     """A lossy ring with scripted crashes and lifetimes so short that a delay changes the counts."""
-    contacts = both_ways("d", "a", 0, END_S, 1e6, 40, 0.01)
+    contacts = make_bidirectional_contacts("d", "a", 0, END_S, 1e6, 40, 0.01)
     for start in range(0, END_S - 600, 600):
         for offset, pair in zip((0, 100, 250), ("ab", "bc", "cd"), strict=True):
-            contacts += both_ways(*pair, start + offset, start + offset + 300, 1e6, 0.02, 0.02)
+            contacts += make_bidirectional_contacts(
+                *pair, start + offset, start + offset + 300, 1e6, 0.02, 0.02
+            )
     flows = [
         make_flow(*pair, count=1400, size=size, interval=40, lifetime=200)
         for pair, size in [("ac", 70_000), ("db", 500)]

@@ -17,7 +17,7 @@ from lighttime.plan.errors import InputError
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.transport.blocking import BlockingConnection
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 GIGABYTE = 10**9
 DAY_S = 86_400
@@ -27,7 +27,9 @@ MACHINE = Machine(4, 1024, 4096, 8 * GIGABYTE, 10 * GIGABYTE)
 def check_month(first_contact_day, payload_mode="real", **machine_changes):
     """Check a plan that offers 2.6 GB a day for 30 days."""
     flow = make_flow("a", "b", count=30 * DAY_S, size=30_000)
-    plan = make_scenario(both_ways("a", "b", first_contact_day * DAY_S, 31 * DAY_S), [flow]).plan
+    plan = make_scenario(
+        make_bidirectional_contacts("a", "b", first_contact_day * DAY_S, 31 * DAY_S), [flow]
+    ).plan
     machine = msgspec.structs.replace(MACHINE, **machine_changes)
     return check_resources(estimate_resources(plan, payload_mode), machine, "this machine")
 
@@ -36,7 +38,7 @@ def check_month(first_contact_day, payload_mode="real", **machine_changes):
     "limit", [{"task_limit": 6}, {"memory_bytes": 10**6}, {"disk_bytes": 10**6}]
 )
 def test_host_that_cannot_hold_its_mirrors_is_refused(limit):
-    model = ResourceModel(make_scenario(both_ways("a", "b", 0, 100)).plan, "real")
+    model = ResourceModel(make_scenario(make_bidirectional_contacts("a", "b", 0, 100)).plan, "real")
     hosts = [HostEntry("127.0.0.1", 1, "nodes"), HostEntry("127.0.0.1", 2, "mirrors")]
     layout = Layout("0" * 16, ["a", "b"], [0, 0], 1.0, hosts, [1, 1])
     machines = [MACHINE, msgspec.structs.replace(MACHINE, **limit)]
@@ -49,7 +51,7 @@ def test_host_that_cannot_hold_its_mirrors_is_refused(limit):
     [({"task_limit": 6}, 1), ({"memory_bytes": 10**6}, 1), ({"disk_bytes": 10**6}, 0)],
 )
 def test_witness_needs_processes_but_no_store(limit, problem_count):
-    model = ResourceModel(make_scenario(both_ways("a", "b", 0, 100)).plan, "real")
+    model = ResourceModel(make_scenario(make_bidirectional_contacts("a", "b", 0, 100)).plan, "real")
     hosts = [HostEntry("127.0.0.1", 1, "nodes"), HostEntry("127.0.0.1", 2, "witness")]
     layout = Layout("0" * 16, ["a", "b"], [0, 0], 1.0, hosts)
     machines = [MACHINE, msgspec.structs.replace(MACHINE, **limit)]
@@ -77,7 +79,7 @@ def test_each_exceeded_limit_names_its_remedy(limit, remedy):
 def test_memory_of_each_host_includes_the_cost_tables_of_all_nodes():
     def estimate_memory(node_count):
         nodes = ["a", "b", *map(str, range(node_count - 2))]
-        plan = make_scenario(both_ways("a", "b", 0, 100), nodes=nodes).plan
+        plan = make_scenario(make_bidirectional_contacts("a", "b", 0, 100), nodes=nodes).plan
         return estimate_resources(plan, nodes=[0]).expected_memory_bytes
 
     assert estimate_memory(10_000) - estimate_memory(2) == pytest.approx(2.6e9, rel=0.05)
@@ -89,7 +91,9 @@ def test_memory_of_each_host_includes_the_cost_tables_of_all_nodes():
 )
 def test_estimate_includes_stranded_fragments(count, size, measured_memory, measured_disk):
     flow = make_flow("a", "b", count=count, size=size, lifetime=1800)
-    plan = build_run_config(make_scenario(both_ways("a", "b", 100, 110), [flow], end=3600)).plan
+    plan = build_run_config(
+        make_scenario(make_bidirectional_contacts("a", "b", 100, 110), [flow], end=3600)
+    ).plan
     estimate = estimate_resources(plan, "virtual")
     assert estimate.expected_memory_bytes == pytest.approx(measured_memory, rel=0.3)
     assert estimate.expected_disk_bytes == pytest.approx(measured_disk, rel=0.3)
@@ -151,7 +155,9 @@ def test_bad_input_exits_with_status_2_and_changes_nothing(
 
 
 def test_undelivered_bytes_fail_a_run_only_if_delivery_is_required(tmp_path):
-    scenario = make_scenario(both_ways("a", "b", 0, 10), [make_flow("a", "b", start=20)])
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 0, 10), [make_flow("a", "b", start=20)]
+    )
     write_files(tmp_path, format_scenario(scenario))
     run_directory = str(tmp_path / "run")
     for arguments, expected_status in (

@@ -3,7 +3,7 @@
 import pytest
 
 from lighttime.client import Client
-from lighttime.emulator.pattern import get_pad
+from lighttime.emulator.pattern import get_payload_pattern
 from lighttime.ledger import schema
 from lighttime.ledger.columns import view_rows
 from lighttime.ledger.reader import open_ledger
@@ -145,13 +145,13 @@ def test_every_hop_of_an_unpaced_run_syncs_its_copy(testbed, customize_python):
     customize_python(COPY_SYNCED_FILES)
     run_chain(testbed, 0)
     for node_name in NODE_NAMES:
-        assert_synced(testbed, node_name, get_pad()[:SIZE], schema.END)
+        assert_synced(testbed, node_name, get_payload_pattern()[:SIZE], schema.END)
 
 
 def test_client_bundle_is_synced_before_its_receipt_and_its_delivery(testbed, customize_python):
     customize_python(COPY_SYNCED_FILES)
     run = LiveRun(testbed, make_chain_scenario(), 1000, [])
-    payload = get_pad()[:SIZE]
+    payload = get_payload_pattern()[:SIZE]
     with Client(run.directory) as client, client.open_receiver("earth") as receiver:
         client.submit("rover", "earth", payload)
         assert_synced(testbed, "rover", payload, schema.ACCEPT)

@@ -15,7 +15,7 @@ from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.emulator.load_forecast import LoadForecast, compute_link_coupling
 from lighttime.plan.constants import SECOND, UNLIMITED
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 def forecast_load(contacts, flows=()):
@@ -29,7 +29,11 @@ def place_singletons(forecast, host_weights):
 def make_ring_config(node_count):
     """Each node of an always-connected ring sends to the next for a day."""
     pairs = [(f"n{index}", f"n{(index + 1) % node_count}") for index in range(node_count)]
-    contacts = [contact for pair in pairs for contact in both_ways(*pair, 0, 90_000, 1e9, 0.01)]
+    contacts = [
+        contact
+        for pair in pairs
+        for contact in make_bidirectional_contacts(*pair, 0, 90_000, 1e9, 0.01)
+    ]
     options = {"count": 8640, "size": 100, "interval": 10}
     return make_run_config(contacts, [make_flow(*pair, **options) for pair in pairs])
 
@@ -63,14 +67,20 @@ def test_paced_run_on_one_host_is_mirrored_on_the_others():
 
 
 def test_coupled_pairs_stay_whole_if_that_is_acceptable():
-    contacts = [c for pair in ("ab", "cd") for c in both_ways(*pair, 0, 90_000, 1e6, 0.01)]
+    contacts = [
+        c for pair in ("ab", "cd") for c in make_bidirectional_contacts(*pair, 0, 90_000, 1e6, 0.01)
+    ]
     forecast = forecast_load(contacts, [make_flow("c", "d", count=1000, interval=60)])
     assert choose_groups(forecast, [4, 4], lambda _: True) == [[0, 1], [2, 3]]
     assert len(choose_groups(forecast, [4, 4], lambda _: False)) == 4
 
 
 def test_the_pair_with_the_most_traffic_gets_the_fastest_host():
-    contacts = [contact for pair in ("ab", "cd") for contact in both_ways(*pair, 0, 90_000)]
+    contacts = [
+        contact
+        for pair in ("ab", "cd")
+        for contact in make_bidirectional_contacts(*pair, 0, 90_000)
+    ]
     forecast = forecast_load(contacts, [make_flow("c", "d", count=1000, interval=60)])
     assert place_nodes(forecast, [[0, 1], [2, 3]], [1, 3]) == [0, 0, 1, 1]
     assert place_nodes(forecast, [[0, 1], [2, 3]], [3, 1]) == [1, 1, 0, 0]
@@ -78,7 +88,9 @@ def test_the_pair_with_the_most_traffic_gets_the_fastest_host():
 
 def test_the_long_delay_link_of_a_ring_is_cut():
     hops = [("a", "b", 600), ("b", "c", 0.01), ("c", "d", 600), ("d", "a", 0.01)]
-    contacts = [c for *pair, delay in hops for c in both_ways(*pair, 0, 1000, 1e6, delay)]
+    contacts = [
+        c for *pair, delay in hops for c in make_bidirectional_contacts(*pair, 0, 1000, 1e6, delay)
+    ]
     a, b, c, d = place_singletons(forecast_load(contacts), [1, 1])
     assert a == d != b == c
 
@@ -98,7 +110,7 @@ def test_regions_are_found_and_spread_by_host_weight():
         relay_region = generator.randrange(8) if generator.random() < 0.1 else region
         asset = f"{region}-asset{generator.randrange(12)}"
         relay = f"{relay_region}-relay{generator.randrange(3)}"
-        contacts += both_ways(asset, relay, start, start + 90, 1e6, 0.02)
+        contacts += make_bidirectional_contacts(asset, relay, start, start + 90, 1e6, 0.02)
     forecast = forecast_load(contacts)
     plan = forecast.plan
     hosts = place_singletons(forecast, [2, 1, 1])

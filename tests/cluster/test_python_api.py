@@ -4,7 +4,7 @@ import sys
 import pytest
 
 import lighttime
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 def test_importing_the_package_loads_no_dependency():
@@ -29,7 +29,7 @@ def test_ledger_frames_name_nodes_and_agree_with_the_summary(reference_directory
 
 def test_options_apply_and_node_names_cannot_escape_the_run_directory(testbed):
     scenario = make_scenario(
-        both_ways("../[b]a", "..", 0, 100), [make_flow("../[b]a", "..", count=50)]
+        make_bidirectional_contacts("../[b]a", "..", 0, 100), [make_flow("../[b]a", "..", count=50)]
     )
     run = lighttime.run_scenario(
         scenario,
@@ -44,7 +44,9 @@ def test_options_apply_and_node_names_cannot_escape_the_run_directory(testbed):
 
 
 def test_mapping_is_refused_as_settings_and_may_be_nested_as_overrides(tmp_path):
-    scenario = make_scenario(both_ways("a", "b", 0, 100), [make_flow("a", "b", count=1)])
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 0, 100), [make_flow("a", "b", count=1)]
+    )
     mapping = {"routing": {"algorithm": "cgr"}}
     with pytest.raises(lighttime.InputError, match="pass a mapping as `overrides`"):
         lighttime.run_scenario(scenario, tmp_path, settings=mapping)

@@ -22,7 +22,7 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import read_summary, wait_for_phase, wait_until
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 from verification.exact_recovery import FaultyRun, compute_expected_result, count_restores
 
 
@@ -181,7 +181,7 @@ def test_checkpoint_period_of_0_runs_and_an_invalid_one_is_refused(
 
 def test_block_above_the_message_size_limit_crosses_a_socket(testbed):
     scenario = make_scenario(
-        both_ways("a", "b", 0, 100, 1e10),
+        make_bidirectional_contacts("a", "b", 0, 100, 1e10),
         [make_flow("a", "b", size=270_000_000)],
         crashes=[("a", 90, 1)],  # so that messages carry the payload bytes
         settings=["max_bundle_size=1 GB"],

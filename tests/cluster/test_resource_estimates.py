@@ -9,7 +9,7 @@ from msgspec import structs
 from lighttime.cluster.launch.preflight import estimate_resources
 from lighttime.plan.constants import UNLIMITED
 from lighttime.scenario.resolve import build_run_config
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 DAY_S = 86_400
 MEGABYTE = 10**6
@@ -17,7 +17,7 @@ MEGABYTE = 10**6
 
 def make_chain(days, size, interval, rate, period=7200, pass_duration=900, track_duration=14_400):
     end, delay = int((days + 1.5) * DAY_S), 600
-    contacts = both_ways("station", "operations", 0, end, 1e9, 0.02)
+    contacts = make_bidirectional_contacts("station", "operations", 0, end, 1e9, 0.02)
     for start in range(600, end, period):
         contacts.append(("rover", "orbiter", start, start + pass_duration, rate, 0.01, 0.001))
         contacts.append(("orbiter", "rover", start, start + pass_duration, rate / 10, 0.01, 0.001))
@@ -106,5 +106,7 @@ def test_upper_disk_bound_follows_the_budgets_and_not_the_traffic():
     ],
 )
 def test_run_is_not_refused_for_bytes_that_no_store_holds(flow, storage_bytes):
-    scenario = make_scenario(both_ways("a", "b", 5000, 5100), [flow], storage={"a": storage_bytes})
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 5000, 5100), [flow], storage={"a": storage_bytes}
+    )
     assert estimate_resources(scenario.plan).min_disk_bytes < 110 * MEGABYTE

@@ -12,7 +12,7 @@ from lighttime.emulator.context import PHASE_RUNNING
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.cluster.test_clock_start import DELAYED_CLOCK
 from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 ROLLBACK_ERROR = "nodes/b is out of date"
 
@@ -22,7 +22,9 @@ class UnmirroredRun:
 
     def __init__(self, testbed, permission_path, epoch=0):
         self.testbed, self.directory = testbed, testbed.directory / "run"
-        contacts = both_ways("a", "b", 0, 900, 1e6, 1) + both_ways("b", "c", 900_000, 10**6)
+        contacts = make_bidirectional_contacts(
+            "a", "b", 0, 900, 1e6, 1
+        ) + make_bidirectional_contacts("b", "c", 900_000, 10**6)
         scenario = make_scenario(contacts, [make_flow("a", "c", count=50, interval=10)])
         write_files(testbed.directory / "scenario", format_scenario(scenario))
         self.daemons = {name: testbed.start_daemon(name) for name in "xyz"}

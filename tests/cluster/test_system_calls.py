@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from lighttime.analysis.summary import read_summary, write_summary
-from lighttime.cluster.launch.provisioning import claim_run_directory
+from lighttime.cluster.launch.provisioning import lock_run_directory
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote.daemon_requests import _Session
 from lighttime.cluster.remote.messages import CollectResults
@@ -39,7 +39,7 @@ def list_entries(root, path):
 
 def test_new_ancestors_of_a_run_directory_are_synced(tmp_path, synced_entries):
     with ExitStack() as resources:
-        claim_run_directory(resources, tmp_path / "runs/week/first")
+        lock_run_directory(resources, tmp_path / "runs/week/first")
     assert list_entries(tmp_path, tmp_path / "runs/week/first") <= synced_entries
 
 

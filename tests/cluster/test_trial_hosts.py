@@ -22,7 +22,12 @@ from lighttime.tuner.confirmation import run_confirmation
 from lighttime.tuner.trials import host_runs, remote
 from lighttime.tuner.trials.target_samples import TargetSampleModel
 from tests.support.cluster import wait_until
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
 
 TRIALS = [Trial(Settings(), Sample(seed)) for seed in range(3)]
@@ -39,7 +44,9 @@ def observer():
 def test_saved_model_is_loaded_unchanged(tmp_path):
     flows = [make_flow("a", "b"), make_flow("b", "a", submissions=[(1, 100), (2, 300)])]
     options = {"faults": [make_fault("a", "b", 5, 9)], "crashes": [("b", 20, 5)]}
-    scenario = make_scenario(both_ways("a", "b", 0, 400, 1e6, 5, 0.02), flows, **options)
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 0, 400, 1e6, 5, 0.02), flows, **options
+    )
     contacts = scenario.plan.contacts
     revision = PlanRevision(0, None, contacts, {"table": np.arange(6).reshape(2, 3)})
     outages = [(contacts.offsets, contacts.start, contacts.end)]

@@ -15,12 +15,14 @@ from lighttime.emulator.sync.rounds import Round
 from lighttime.emulator.sync.table import GENERATION, SyncTable
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.transport.event_loop import EventLoop
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 @pytest.fixture
 def context():
-    contacts = both_ways("a", "b", 0, 1000) + both_ways("b", "c", 0, 1000)
+    contacts = make_bidirectional_contacts("a", "b", 0, 1000) + make_bidirectional_contacts(
+        "b", "c", 0, 1000
+    )
     run_config = replace(make_run_config(contacts, [make_flow("a", "c")]), speed=1.0)
     status = memoryview(bytearray(8 * STATUS_WIDTH)).cast("q")
     open_mesh = Mock(return_value=Mock(unsent_size=0))

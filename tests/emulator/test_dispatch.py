@@ -37,7 +37,7 @@ from lighttime.emulator.sync.table import (
 from lighttime.emulator.sync.wakeup import IN_FUTEX, NOTIFIED, QUEUED
 from lighttime.plan.constants import SECOND, UNLIMITED
 from tests.support.local_nodes import start_local_nodes
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 TIMEOUT_SECONDS = 60
 
@@ -106,7 +106,9 @@ def test_process_is_bound_to_the_core_of_its_slot_only_until_it_wakes(tmp_path):
 @pytest.fixture
 def queued_line():
     """Yield a line of nodes a, b and c, whose only slot is busy. All seem to be asleep."""
-    contacts = both_ways("a", "b", 0, 1000, 1e6, 1) + both_ways("b", "c", 0, 1000, 1e6, 1)
+    contacts = make_bidirectional_contacts("a", "b", 0, 1000, 1e6, 1) + make_bidirectional_contacts(
+        "b", "c", 0, 1000, 1e6, 1
+    )
     with start_local_nodes(make_run_config(contacts, [make_flow("a", "c")])) as host:
         for node in [*host.nodes] * 2:
             report_wake_time(host, node, 0, 900)

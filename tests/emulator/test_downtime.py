@@ -4,13 +4,15 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import Simulation
 from lighttime.plan.constants import SECOND
 from lighttime.store.memory import MemoryStore
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 def make_crashing_run_config():
     """Node a holds all its bundles, and is down from 600 s to 9,600 s."""
     flow = make_flow("a", "b", count=160, interval=60)
-    return make_run_config(both_ways("a", "b", 9800, 10_000), [flow], crashes=[("a", 600, 9000)])
+    return make_run_config(
+        make_bidirectional_contacts("a", "b", 9800, 10_000), [flow], crashes=[("a", 600, 9000)]
+    )
 
 
 def test_stop_ends_a_node_that_is_down_at_the_time_of_the_stop():

@@ -8,13 +8,15 @@ from lighttime.plan.constants import BULK, HOUR
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.range_vectors import create_range
 from tests.support.local_nodes import start_local_nodes
-from tests.support.scenarios import both_ways, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 
 
 @pytest.mark.parametrize("groups", [[[0, 1, 2]], [[0], [1, 2]], [[0, 1], [2]]])
 def test_tied_frames_keep_the_order_of_emission(groups):
     times = [4 * HOUR, 3 * HOUR, 4 * HOUR]  # the delay has dropped after frame 0
-    with start_local_nodes(make_run_config(both_ways("a", "b", 0, 20_000))) as host:
+    with start_local_nodes(
+        make_run_config(make_bidirectional_contacts("a", "b", 0, 20_000))
+    ) as host:
         inbox = host.syncs[1].inbox
         for group in groups:
             message = OutboundMessage(1, 0)

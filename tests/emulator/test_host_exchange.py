@@ -24,7 +24,7 @@ from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.range_vectors import create_range
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER, HEADER_SIZE
-from tests.support.scenarios import both_ways, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 
 END_S = 1000
 
@@ -43,7 +43,9 @@ def encode_message(sender, sequence, *times_s):
 
 class Hosts:
     def __init__(self, directory, speed):
-        run_config = replace(make_run_config(both_ways("a", "b", 0, END_S), end=END_S), speed=speed)
+        run_config = replace(
+            make_run_config(make_bidirectional_contacts("a", "b", 0, END_S), end=END_S), speed=speed
+        )
         self.table = SyncTable(directory, 2)
         self.records, self.frame_times_s = [], []  # that host 0 has sent
         mesh = Mock(unsent_size=0, send=self._decode_message)

@@ -7,9 +7,17 @@ from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
-CONTACTS = [*both_ways("a", "b", 100, 200), *both_ways("b", "c", 300, 400)]
+CONTACTS = [
+    *make_bidirectional_contacts("a", "b", 100, 200),
+    *make_bidirectional_contacts("b", "c", 300, 400),
+]
 
 
 def run_list(submissions, **options):

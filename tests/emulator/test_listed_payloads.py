@@ -4,7 +4,7 @@ import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 @pytest.mark.parametrize(("seed", "flow_count"), [(0, 1), (1, 1), (2, 3)])
@@ -17,7 +17,8 @@ def test_byte_ranges_survive_loss_reordering_and_crashes(seed, flow_count):
         for index, size in enumerate(sizes)
     ]
     run_config = make_run_config(
-        both_ways("a", "b", 100, 5000, 1e5, 2, 0.02) + both_ways("b", "c", 300, 5000, 1e5, 9, 0.02),
+        make_bidirectional_contacts("a", "b", 100, 5000, 1e5, 2, 0.02)
+        + make_bidirectional_contacts("b", "c", 300, 5000, 1e5, 9, 0.02),
         [
             make_flow("a", "c", name=f"flow{index}", submissions=submissions[index::flow_count])
             for index in range(flow_count)

@@ -14,11 +14,11 @@ from lighttime.emulator.sync.lookahead import (
 )
 from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.rounds import Round, Rounds
-from lighttime.emulator.sync.scheduler import create_schedule
+from lighttime.emulator.sync.scheduler import create_dispatch_state
 from lighttime.emulator.sync.table import GENERATION, SyncTable
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.transport.event_loop import EventLoop
-from tests.support.scenarios import both_ways, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 
 
 def find_earliest_frames(run_config, event_times):
@@ -88,9 +88,10 @@ def test_raised_safe_times_equal_those_of_a_full_search(seed):
 
 def test_round_counts_a_frame_in_flight_between_two_other_hosts(tmp_path):
     run_config = make_run_config(
-        both_ways("a", "b", 0, 1000, 1e6, 1) + both_ways("b", "c", 0, 1000, 1e6, 1)
+        make_bidirectional_contacts("a", "b", 0, 1000, 1e6, 1)
+        + make_bidirectional_contacts("b", "c", 0, 1000, 1e6, 1)
     )
-    schedule = create_schedule(SyncTable(tmp_path, 3), [0])
+    schedule = create_dispatch_state(SyncTable(tmp_path, 3), [0])
     schedule.reported_bounds[0] = 900 * SECOND
     rounds = Rounds(run_config, schedule, {1: np.array([1]), 2: np.array([2])})
 
@@ -115,11 +116,11 @@ def test_new_coordinator_sends_no_round_until_its_nodes_have_reported(tmp_path_f
     directory = tmp_path_factory.mktemp("host")
     table, loop, open_mesh = SyncTable(directory, 2), EventLoop(), Mock()
     table.header[GENERATION] = 4
-    run_config = make_run_config(both_ways("a", "b", 0, 1000))
+    run_config = make_run_config(make_bidirectional_contacts("a", "b", 0, 1000))
     context = CoordinatorContext(
         run_config, 0, [0, 1], table, memoryview(b""), open_mesh, lambda: False
     )
-    schedule = create_schedule(table, [0])
+    schedule = create_dispatch_state(table, [0])
     sleeper = Sleeper(table, table.coordinator, loop)
     exchange = HostExchange(context, schedule, loop, sleeper, None)
     table.header[GENERATION] = 5  # the coordinator begins its generation once the socket exists

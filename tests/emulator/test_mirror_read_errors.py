@@ -80,7 +80,7 @@ def open_store(host, tmp_path):
     def recover_store():
         with closing(host.create_store(tmp_path / "store")) as store:
             store.recover()
-            store.claim_extent(0, len(CONTENT))
+            store.retain_extent(0, len(CONTENT))
             yield store
 
     return recover_store

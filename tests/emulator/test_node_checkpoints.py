@@ -39,7 +39,7 @@ from lighttime.store.disk import DiskStore
 from lighttime.store.ledger_archive import read_ledger_chunks
 from tests.support.custody_order import StoreImage
 from tests.support.local_nodes import start_local_nodes
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 class Source:
@@ -86,7 +86,9 @@ class Source:
 @pytest.fixture
 def source():
     flow = make_flow("a", "b", count=50, interval=10, lifetime=100_000, priority=EXPEDITED)
-    with start_local_nodes(make_run_config(both_ways("a", "b", 5000, 9000), [flow])) as host:
+    with start_local_nodes(
+        make_run_config(make_bidirectional_contacts("a", "b", 5000, 9000), [flow])
+    ) as host:
         yield Source(host)
 
 

@@ -15,7 +15,7 @@ from lighttime.ledger.schema import LOST_DAMAGED, LOST_UNSENT
 from lighttime.protocol.bp.header import Header
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import Testbed
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 from verification.exact_recovery import FaultyRun, check_result, compute_expected_result
 
 SIZE = 1_500_000
@@ -106,8 +106,8 @@ def test_events_wait_for_a_bundle_that_exceeds_the_lead():
 
 
 def test_kills_damage_no_payload_and_change_no_result(tmp_path, monkeypatch):
-    contacts = both_ways("a", "b", 0, 50_000, 1e6, 0.02, 0.01)
-    contacts += both_ways("b", "c", 0, 50_000, 1e6, 40, 0.01)
+    contacts = make_bidirectional_contacts("a", "b", 0, 50_000, 1e6, 0.02, 0.01)
+    contacts += make_bidirectional_contacts("b", "c", 0, 50_000, 1e6, 40, 0.01)
     flows = [make_flow(*pair, count=1000, size=70_000, interval=40) for pair in ("ac", "ca")]
     scenario = tmp_path / "scenario"
     write_files(scenario, format_scenario(make_scenario(contacts, flows)))

@@ -6,11 +6,14 @@ import pytest
 
 from lighttime.emulator.node import EmulatedNode
 from lighttime.replay.simulation import ReplayLimits, stream_replay
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 def make_relay_config(duration, crashes=()):
-    contacts = [*both_ways("rover", "relay", 0, duration), *both_ways("relay", "dsn", 0, duration)]
+    contacts = [
+        *make_bidirectional_contacts("rover", "relay", 0, duration),
+        *make_bidirectional_contacts("relay", "dsn", 0, duration),
+    ]
     flow = make_flow("rover", "dsn", count=duration // 10, interval=10)
     return make_run_config(contacts, [flow], crashes=crashes, payload_mode="virtual")
 

@@ -7,13 +7,15 @@ from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.ledger.columns import view_rows
 from lighttime.plan.constants import EXPEDITED, SECOND
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 FLOW_SIZE = 150_000
 
 
 def make_chain_run_config(contact_start_s, crashes):
-    contacts = both_ways("a", "b", contact_start_s, 10_000) + both_ways("b", "c", 0, 10_000)
+    contacts = make_bidirectional_contacts(
+        "a", "b", contact_start_s, 10_000
+    ) + make_bidirectional_contacts("b", "c", 0, 10_000)
     flow = make_flow("a", "c", count=3, size=FLOW_SIZE // 3, priority=EXPEDITED)
     return make_run_config(contacts, [flow], crashes=crashes)
 

@@ -23,7 +23,12 @@ from lighttime.plan.errors import InputError
 from lighttime.scenario.generators.stress import generate_stress
 from lighttime.scenario.resolve import build_run_config
 from lighttime.store import ledger_spool
-from tests.support.scenarios import both_ways, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 from tests.support.small_networks import make_random_run_config, make_random_scenario
 
 
@@ -60,7 +65,9 @@ def wait_until_ended(session_id):
 
 def make_busy_run_config(seconds=10**7):
     flow = make_flow("a", "c", count=seconds, size=100, interval=1)
-    contacts = both_ways("a", "b", 0, seconds) + both_ways("b", "c", 0, seconds)
+    contacts = make_bidirectional_contacts("a", "b", 0, seconds) + make_bidirectional_contacts(
+        "b", "c", 0, seconds
+    )
     return make_run_config(contacts, [flow], end=seconds, payload_mode="virtual")
 
 
@@ -76,8 +83,10 @@ def test_ledgers_do_not_depend_on_the_job_count(seed):
 
 
 def test_plan_update_that_adds_a_contact_gives_the_same_ledgers():
-    contacts = both_ways("a", "b", 0, 100) + both_ways("b", "c", 5000, 5100)
-    updates = [(600, contacts + both_ways("b", "c", 700, 800), "b", "c")]
+    contacts = make_bidirectional_contacts("a", "b", 0, 100) + make_bidirectional_contacts(
+        "b", "c", 5000, 5100
+    )
+    updates = [(600, contacts + make_bidirectional_contacts("b", "c", 700, 800), "b", "c")]
     run_config = make_run_config(contacts, [make_flow("a", "c", count=5)], plan_updates=updates)
     ledgers, counters = replay_in_steps(run_config, 3, [1000 * SECOND])
     assert (ledgers, counters) == replay_in_steps(run_config, 1, [1000 * SECOND])
@@ -185,7 +194,7 @@ def test_stopped_run_is_audited_up_to_its_stop(tmp_path):
 
 
 def test_corrupt_spool_raises_run_error_and_resume_replays_the_run(tmp_path, monkeypatch):
-    scenario = make_scenario(both_ways("a", "b", 0, 99), [make_flow("a", "b")])
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", 0, 99), [make_flow("a", "b")])
     expected = lighttime.run_scenario(scenario, tmp_path / "intact", in_process=True).summary
     with monkeypatch.context() as patch:
         encode_chunk = ledger_spool.encode_chunk
@@ -205,7 +214,7 @@ def test_corrupt_spool_raises_run_error_and_resume_replays_the_run(tmp_path, mon
     ],
 )
 def test_invalid_job_count_is_refused(tmp_path, options, message):
-    scenario = make_scenario(both_ways("a", "b", 0, 99), [make_flow("a", "b")])
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", 0, 99), [make_flow("a", "b")])
     with pytest.raises(InputError, match=message):
         lighttime.run_scenario(scenario, tmp_path / "run", **options)
     assert not (tmp_path / "run").exists()

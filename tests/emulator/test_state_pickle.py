@@ -19,7 +19,7 @@ from lighttime.plan.constants import SECOND
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers import route_samples
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from verification.congested_scenarios import generate_congested_case
 from verification.fault_scenarios import FAULT_PHASE_END, generate_case, generate_listed_case
 
@@ -86,11 +86,17 @@ def test_restored_nodes_write_the_same_ledgers(generate, seed):
 
 def test_restored_nodes_keep_their_cost_tables_and_plan_updates(monkeypatch):
     monkeypatch.setattr(route_samples, "_MIN_TABLE_NODE_COUNT", 0)
-    contacts = [*both_ways("a", "b", 0, 900), *both_ways("b", "c", 300, 900)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 900),
+        *make_bidirectional_contacts("b", "c", 300, 900),
+    ]
     run_config = make_run_config(
         contacts,
         [make_flow("a", "c", count=20, interval=30)],
-        plan_updates=[(time, [*contacts, *both_ways("a", "c", time, 500)]) for time in (100, 400)],
+        plan_updates=[
+            (time, [*contacts, *make_bidirectional_contacts("a", "c", time, 500)])
+            for time in (100, 400)
+        ],
     )
     assert all("targets" in revision.routing_tables for revision in run_config.revisions)
     times = [50 * SECOND, 200 * SECOND, 450 * SECOND]
@@ -99,7 +105,7 @@ def test_restored_nodes_keep_their_cost_tables_and_plan_updates(monkeypatch):
 
 @pytest.fixture
 def run_config():
-    return make_run_config(both_ways("a", "b", 0, 99), [make_flow("a", "b")])
+    return make_run_config(make_bidirectional_contacts("a", "b", 0, 99), [make_flow("a", "b")])
 
 
 def copy_state(root, run_config):

@@ -20,13 +20,15 @@ from lighttime.plan.constants import BULK, CONTROL, SECOND
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.range_vectors import create_range
 from tests.support.local_nodes import run_until_output, start_local_nodes
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 LATENCY = 2 * SECOND
 
 
 def start_line(**options):
-    contacts = both_ways("a", "b", 0, 1000, 1e6, 1) + both_ways("b", "c", 0, 1000, 1e6, 1)
+    contacts = make_bidirectional_contacts("a", "b", 0, 1000, 1e6, 1) + make_bidirectional_contacts(
+        "b", "c", 0, 1000, 1e6, 1
+    )
     return start_local_nodes(replace(make_run_config(contacts, [make_flow("a", "c")]), **options))
 
 

@@ -14,7 +14,7 @@ from tests.support.custody_order import (
     describe_loop_scenario,
 )
 from tests.support.local_nodes import start_local_nodes
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from tests.support.stepped_run import SlowStore, SteppedRun
 
 COMMIT_PERIOD_TICK_COUNT = 100
@@ -60,7 +60,9 @@ def test_stores_have_every_bundle_after_each_sync(monkeypatch, seed, payload_mod
 def test_node_commits_once_per_period_and_waits_for_no_sync(monkeypatch):
     """With opposing flows, commits that wait for a next hop need one sync per custody signal."""
     flows = [make_flow(*pair, count=100, interval=60, priority=EXPEDITED) for pair in ("ac", "ca")]
-    contacts = both_ways("a", "b", 0, 7000) + both_ways("b", "c", 0, 7000)
+    contacts = make_bidirectional_contacts("a", "b", 0, 7000) + make_bidirectional_contacts(
+        "b", "c", 0, 7000
+    )
     run_config = make_run_config(contacts, flows, payload_mode="virtual")
     latency, event_tick_counts = 40, []
     with start_local_nodes(run_config, lambda _: SlowStore(lambda: latency, 1 << 20)) as host:
@@ -81,7 +83,9 @@ def test_node_waits_while_it_retains_too_many_released_bytes(monkeypatch):
     size, max_retained_size = 20_000, 200_000
     monkeypatch.setattr("lighttime.emulator.unpaced_loop.MAX_RETAINED_SIZE", max_retained_size)
     flows = [make_flow(*pair, count=100, size=size, interval=1000) for pair in ("ac", "ca")]
-    contacts = both_ways("a", "b", 0, 101_000) + both_ways("b", "c", 0, 101_000)
+    contacts = make_bidirectional_contacts("a", "b", 0, 101_000) + make_bidirectional_contacts(
+        "b", "c", 0, 101_000
+    )
     run_config = make_run_config(contacts, flows)
     with start_local_nodes(run_config, lambda _: SlowStore(lambda: 100, 1 << 20)) as host:
         run = SteppedRun(host, monkeypatch)

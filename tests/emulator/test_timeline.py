@@ -19,7 +19,7 @@ from tests.support.random_changes import (
     make_base,
     run_with_load,
 )
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 def build_config(scenario, seed=None):
@@ -27,7 +27,10 @@ def build_config(scenario, seed=None):
 
 
 def make_relay():
-    contacts = [*both_ways("a", "b", 0, 9000, 1e5, 100), *both_ways("b", "c", 0, 9000, 1e5, 1)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 9000, 1e5, 100),
+        *make_bidirectional_contacts("b", "c", 0, 9000, 1e5, 1),
+    ]
     return make_scenario(contacts, [make_flow("a", "c", count=60, size=500_000, interval=100)])
 
 

@@ -3,14 +3,16 @@
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 PASS_START, PASS_END = 3000, 3400
 
 
 def replay_pass(first_submission_time):
     """Replay a flow that takes a tenth of the link's rate."""
-    contacts = both_ways("a", "b", PASS_START, PASS_END) + both_ways("a", "b", 6000, 7000)
+    contacts = make_bidirectional_contacts(
+        "a", "b", PASS_START, PASS_END
+    ) + make_bidirectional_contacts("a", "b", 6000, 7000)
     count = PASS_END - first_submission_time
     flow = make_flow("a", "b", start=first_submission_time, interval=1, count=count, size=12_500)
     run = RecordedRun(make_run_config(contacts, [flow], payload_mode="virtual"))

@@ -6,7 +6,7 @@ import pytest
 
 from lighttime.emulator.pattern import generate_payloads
 from tests.support.local_nodes import start_local_nodes
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 PAYLOAD_SIZE = 900_000
 
@@ -15,7 +15,9 @@ PAYLOAD_SIZE = 900_000
 def pair():
     """Two synchronizers. The first has emitted a block: one segment, then the rest."""
     flow = make_flow("a", "b", size=PAYLOAD_SIZE, start=10)
-    with start_local_nodes(make_run_config(both_ways("a", "b", 0, 1000), [flow])) as host:
+    with start_local_nodes(
+        make_run_config(make_bidirectional_contacts("a", "b", 0, 1000), [flow])
+    ) as host:
         node = host.syncs[0].node
         node.payloads.zero_copy_peers = {1}
         while len(node.outbox) < 2:

@@ -17,7 +17,7 @@ from lighttime.tuner.export.model import HOST
 from lighttime.tuner.export.ports import HopPort, PortsFile
 from tests.support.commands import capture_command, run_main
 from tests.support.namespaces import require_user_namespaces
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 @pytest.fixture
@@ -38,7 +38,7 @@ def port(receiver):
 @pytest.fixture(autouse=True)
 def write_inputs(tmp_path, monkeypatch, port):
     monkeypatch.chdir(tmp_path)
-    contacts = [*both_ways("a", "b", 0, 100, 1e8, 0.001), ("b", "c", 0, 100)]
+    contacts = [*make_bidirectional_contacts("a", "b", 0, 100, 1e8, 0.001), ("b", "c", 0, 100)]
     flows = [make_flow("a", "b", size=1_500_000, count=2), make_flow("b", "a", priority=EXPEDITED)]
     write_files(tmp_path / "scenario", format_scenario(make_scenario(contacts, flows)))
     (tmp_path / "ports.toml").write_text(PortsFile([port]).format_text())

@@ -17,7 +17,7 @@ from msgspec import structs
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.commands import capture_command, run_main
 from tests.support.namespaces import require_user_namespaces
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 ION_PROGRAMS = {
     "ionstart": '[[ -z $TAG ]] && pwd -P >> "$ION_NODE_LIST_DIR/ion_nodes"',
@@ -38,7 +38,10 @@ def write_export(tmp_path, monkeypatch):
     monkeypatch.setenv("LIGHTTIME_STARTUP_SECONDS", "4")
 
     def write_export(target="ion", count=3, name="connected", **programs):
-        contacts = [*both_ways("a", "e", 0, 600), *both_ways("b", "e", 0, 600)]
+        contacts = [
+            *make_bidirectional_contacts("a", "e", 0, 600),
+            *make_bidirectional_contacts("b", "e", 0, 600),
+        ]
         flows = [
             make_flow(source, "e", name=flow, size=1, count=count, interval=0.001)
             for source, flow in (("a", "isolated"), ("b", name))

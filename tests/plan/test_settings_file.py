@@ -4,7 +4,7 @@ from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import HopSettings, Settings, TimerSettings
 from lighttime.plan.settings_file import format_settings, load_settings
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 
 
 def test_assignments_override_the_file_which_overrides_the_base(tmp_path):
@@ -23,7 +23,7 @@ def test_every_problem_is_reported_with_its_location(tmp_path):
         '[timers]\npolcy = "plan"\nmargin = "2 GB"\n\n[nodes.rovr]\nstorage = "1 GB"\n'
         '[hops."rover->earth"]\nmax_retries = 1\n'
     )
-    plan = make_scenario(both_ways("rover", "relay", 0, 10)).plan
+    plan = make_scenario(make_bidirectional_contacts("rover", "relay", 0, 10)).plan
     with pytest.raises(InputError) as caught:
         load_settings(path, ["routing.algorithm=ospf", "flows.x.lifetime=1d"], plan=plan)
     locations = [problem.split(": ")[0] for problem in caught.value.problems]

@@ -5,9 +5,9 @@ from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.submissions import SubmissionIndex, scale_traffic
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
-CONTACTS = both_ways("a", "b", 0, 10_000)
+CONTACTS = make_bidirectional_contacts("a", "b", 0, 10_000)
 FLOWS = [
     make_flow("a", "b", count=1000, size=500, start=5, interval=2),
     make_flow("a", "b", submissions=[(1, 10, 60), (1, 20, 70), (9, 40, 80)]),

@@ -15,13 +15,13 @@ from lighttime.protocol.custody.backlog_table import MIN_BACKLOG_COUNT, BacklogT
 from lighttime.protocol.custody.record_index import RecordIndex
 from lighttime.protocol.custody.recovery import DurableState
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_fault, make_run_config
 from verification.leaks import find_accounting_errors
 from verification.simulated_clients import replace_header, store_submission
 
 BUNDLE_COUNT = 2 * MIN_BACKLOG_COUNT
 STREAM = make_stream(schema.CLIENT_STREAM, 0, 2)
-UPSTREAM = both_ways("source", "relay", 0, 20_000, 1e7, 20)
+UPSTREAM = make_bidirectional_contacts("source", "relay", 0, 20_000, 1e7, 20)
 
 
 def make_headers(min_lifetime=20_000, max_lifetime=90_000, priorities=(0, 1, 2)):
@@ -58,7 +58,7 @@ def replay_backlog(headers, downstream, crashes=(("relay", 900, 10),), **options
             if relay.has_started:
                 assert list(find_accounting_errors(relay)) == []
             for _ in headers:
-                sink.agent.delivery.hand_over(1)
+                sink.agent.delivery.move_to_mailbox(1)
         assert had_backlog
 
     run_config = make_run_config(
@@ -77,7 +77,7 @@ def list_sequences(run, kind, **conditions):
 @pytest.mark.parametrize("algorithm", ["sabr", "balanced"])
 def test_recovered_bundles_leave_in_exact_queue_order(algorithm):
     headers = make_headers()
-    downstream = both_ways("relay", "sink", 2000, 3000)
+    downstream = make_bidirectional_contacts("relay", "sink", 2000, 3000)
     run = replay_backlog(headers, downstream, settings=[f"routing.algorithm={algorithm}"])
 
     def get_queue_key(sequence):
@@ -92,7 +92,9 @@ def test_recovered_bundles_leave_in_exact_queue_order(algorithm):
 def test_fragments_survive_repeated_crashes_and_short_contacts():
     starts = range(1000, 9000, 500)
     downstream = [
-        row for start in starts for row in both_ways("relay", "sink", start, start + 40, 2e4)
+        row
+        for start in starts
+        for row in make_bidirectional_contacts("relay", "sink", start, start + 40, 2e4)
     ]
     crashes = [("relay", time, 10) for time in (900, 1520, 2300, 3010)]
     run = replay_backlog(make_headers(), downstream, crashes, settings=["max_bundle_size=2000"])
@@ -103,7 +105,7 @@ def test_fragments_survive_repeated_crashes_and_short_contacts():
 def test_retransmitted_bundles_merge_with_unexpanded_copies():
     run = replay_backlog(
         make_headers(),
-        both_ways("relay", "sink", 9000, 9500),
+        make_bidirectional_contacts("relay", "sink", 9000, 9500),
         faults=[make_fault("relay", "source", 0, 1000)],
     )
     merges = run.select_records(schema.MERGE, node="relay")
@@ -116,7 +118,9 @@ def test_retransmitted_bundles_merge_with_unexpanded_copies():
 
 def test_bundles_of_one_slice_expire_or_arrive_by_their_own_lifetimes():
     headers = make_headers(4000, 4900)[::2] + make_headers(5200, 7000)[1::2]
-    downstream = both_ways("relay", "sink", 2000, 2100) + both_ways("relay", "sink", 5000, 6000)
+    downstream = make_bidirectional_contacts(
+        "relay", "sink", 2000, 2100
+    ) + make_bidirectional_contacts("relay", "sink", 5000, 6000)
     outage = make_fault("relay", "sink", 2000, 2100, announced=True)
     run = replay_backlog(headers, downstream, faults=[outage])
     expired_count = BUNDLE_COUNT // 2
@@ -130,7 +134,7 @@ def test_bundles_of_one_slice_expire_or_arrive_by_their_own_lifetimes():
 def test_unexpanded_bundles_are_in_snapshots_and_final_records():
     run = replay_backlog(
         make_headers(),
-        both_ways("relay", "sink", 15_000, 16_000),
+        make_bidirectional_contacts("relay", "sink", 15_000, 16_000),
         end=16_000,
         faults=[make_fault("relay", "sink", announced=True)],
     )
@@ -164,7 +168,7 @@ def receive_at_crashing_sink(headers):
                 backlog_times.append(time)
             for service in (1, 2):
                 for _ in range(generator.randrange(15)):
-                    delivery.hand_over(service)
+                    delivery.move_to_mailbox(service)
                 number = delivery.get_mailbox("bundles", service).get_last_number()
                 delivery.acknowledge_bundles(service, number - generator.randrange(10))
                 observations.append((number, sink.agent.custodian.budget.get_stored_size()))
@@ -173,7 +177,7 @@ def receive_at_crashing_sink(headers):
             assert list(find_accounting_errors(sink)) == []
 
     run_config = make_run_config(
-        UPSTREAM + both_ways("relay", "sink", 0, 20_000),
+        UPSTREAM + make_bidirectional_contacts("relay", "sink", 0, 20_000),
         nodes=["source", "relay", "sink"],
         crashes=[("sink", time, 10) for time in (900, 1500, 2500)],
         settings=["max_bundle_size=2500"],
@@ -218,8 +222,8 @@ def test_recovered_slices_are_divided_between_two_full_neighbors(algorithm):
     downstream = []
     for name, duration in (("small", 15), ("other", 2)):
         for start in range(2000, 8000, 120):
-            downstream += both_ways("relay", name, start, start + duration, 3e4)
-        downstream += both_ways(name, "sink", 2500, 9500)
+            downstream += make_bidirectional_contacts("relay", name, start, start + duration, 3e4)
+        downstream += make_bidirectional_contacts(name, "sink", 2500, 9500)
     storage = {"small": 10_000, "other": 10_000}
     settings = [f"routing.algorithm={algorithm}"]
     run = replay_backlog(headers, downstream, storage=storage, settings=settings)
@@ -232,7 +236,9 @@ def test_recovered_slices_are_divided_between_two_full_neighbors(algorithm):
 
 def test_slice_that_planning_expands_has_its_queue_records():
     """The first bundles of each slice expire before the remaining contact."""
-    downstream = both_ways("relay", "sink", 700, 800) + both_ways("relay", "sink", 5000, 6000)
+    downstream = make_bidirectional_contacts(
+        "relay", "sink", 700, 800
+    ) + make_bidirectional_contacts("relay", "sink", 5000, 6000)
     outage = make_fault("relay", "sink", 700, 800, announced=True)
     run = replay_backlog(make_headers(4950, 5300, (2,)), downstream, faults=[outage])
     queued = run.select_records(schema.QUEUE, node="relay", stream=STREAM, time=910 * SECOND)
@@ -244,7 +250,9 @@ def test_slices_do_not_depend_on_the_order_of_the_stored_records():
     header = replace_header(make_headers()[0], origin=0)
 
     def list_slices(sequences):
-        simulation = Simulation(make_run_config(UPSTREAM + both_ways("relay", "sink", 5000, 9000)))
+        simulation = Simulation(
+            make_run_config(UPSTREAM + make_bidirectional_contacts("relay", "sink", 5000, 9000))
+        )
         simulation.run_until(0)
         node = simulation.nodes[0]
         for sequence in sequences:
@@ -269,6 +277,8 @@ def test_slice_has_bundles_of_one_traffic_class():
     ]
     headers[0] = replace_header(headers[0], lifetime=8797 * SECOND, total_length=980, length=980)
     headers = headers[:200] + [replace_header(header, priority=0) for header in headers[200:300]]
-    downstream = both_ways("relay", "small", 2000, 9000) + both_ways("small", "sink", 2500, 9000)
+    downstream = make_bidirectional_contacts(
+        "relay", "small", 2000, 9000
+    ) + make_bidirectional_contacts("small", "sink", 2500, 9000)
     run = replay_backlog(headers, downstream, storage={"small": 50_000})
     assert run.sum_field(schema.DELIVER) == 300

@@ -12,7 +12,7 @@ from lighttime.protocol.routing.route import Volume, WindowLoads
 from lighttime.protocol.routing.search import RouteSearch
 from tests.protocol.test_routers import FAST, NODES, SINK, SLOW, SOURCE, TWO_PATHS
 from tests.support.class_plans import ClassPlanner, count_allocated, get_next_hop, list_allocations
-from tests.support.scenarios import both_ways, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 
 SIZES = pytest.mark.parametrize("size", [100, 10_000], ids=["unbooked", "booked"])
 
@@ -240,7 +240,9 @@ def test_independent_decisions_revisit_no_node(priority):
         for node in range(2, 40)
         for parent in random.sample(range(node), 2)
         for start in range(random.randrange(3000), 40_000, 3000)
-        for contact in both_ways(f"n{node}", f"n{parent}", start, start + 1000, 1e6, 0.01)
+        for contact in make_bidirectional_contacts(
+            f"n{node}", f"n{parent}", start, start + 1000, 1e6, 0.01
+        )
     ]
     run_config = make_run_config(contacts, payload_mode="virtual")
     for created in range(0, 20_000 * SECOND, 50 * SECOND):

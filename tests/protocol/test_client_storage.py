@@ -6,7 +6,7 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, DAY, SECOND
 from lighttime.protocol.bp.header import Header, make_stream
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 from verification.simulated_clients import store_submission
 
 STORAGE_SIZE = 4_000_000
@@ -39,7 +39,9 @@ def test_large_bundle_keeps_no_storage_after_it_has_left(source):
         while submit_payload(simulation, 1, 2, 10_000):
             pass
 
-    contacts = both_ways("a", "relay", 0, 150, 8e6) + both_ways("relay", "b", 0, 150, 8e6)
+    contacts = make_bidirectional_contacts("a", "relay", 0, 150, 8e6) + make_bidirectional_contacts(
+        "relay", "b", 0, 150, 8e6
+    )
     run_config = make_run_config(contacts, storage={"relay": STORAGE_SIZE}, end=300)
     run = RecordedRun(run_config, drive_simulation=fill_relay)
     assert run.sum_field(schema.STORE, node="b") == 1
@@ -52,6 +54,8 @@ def test_submission_that_needs_the_expedited_margin_arrives_without_a_claim():
         capacity = simulation.nodes[1].agent.custodian.budget.capacity
         assert submit_payload(simulation, 0, 1, int(0.992 * capacity))
 
-    run_config = make_run_config(both_ways("a", "b", 0, 60, 8e6), storage={"b": STORAGE_SIZE})
+    run_config = make_run_config(
+        make_bidirectional_contacts("a", "b", 0, 60, 8e6), storage={"b": STORAGE_SIZE}
+    )
     run = RecordedRun(run_config, drive_simulation=submit_file)
     assert run.sum_field(schema.STORE, "length", node="b") == run.sum_field(schema.ACCEPT, "size")

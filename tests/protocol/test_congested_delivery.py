@@ -5,17 +5,22 @@ import pytest
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import BULK, BUNDLE_STORAGE_OVERHEAD
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def make_mixed_lifetimes(loss=0.0, **options):
     """The early downlink has capacity for one flow. The last 100 of "short" miss the only pass."""
     contacts = [
-        *both_ways("long", "early", 400, 700),
-        *both_ways("short", "early", 897, 1200),
-        *both_ways("long", "late", 2000, 2300),
-        *both_ways("early", "earth", 3000, 3034, 1_000_000, 12, loss),
-        *both_ways("late", "earth", 9000, 9600),
+        *make_bidirectional_contacts("long", "early", 400, 700),
+        *make_bidirectional_contacts("short", "early", 897, 1200),
+        *make_bidirectional_contacts("long", "late", 2000, 2300),
+        *make_bidirectional_contacts("early", "earth", 3000, 3034, 1_000_000, 12, loss),
+        *make_bidirectional_contacts("late", "earth", 9000, 9600),
     ]
     flows = [
         make_flow("long", "earth", count=300, size=10_000),
@@ -32,11 +37,11 @@ SMALL_RELAY_COUNT = 300 + int(0.96 * SMALL_STORAGE) // (10_000 + BUNDLE_STORAGE_
 def make_small_relay(count=300, **options):
     """The custody signals for the first pass reach "small" after the second pass."""
     contacts = [
-        *both_ways("flexible", "large", 400, 700),
-        *both_ways("captive", "small", 1000, 1300),
-        *both_ways("flexible", "small", 2200, 2500),
-        *both_ways("small", "earth", 2000, 4000, 1_000_000, 600),
-        *both_ways("large", "earth", 9000, 9600),
+        *make_bidirectional_contacts("flexible", "large", 400, 700),
+        *make_bidirectional_contacts("captive", "small", 1000, 1300),
+        *make_bidirectional_contacts("flexible", "small", 2200, 2500),
+        *make_bidirectional_contacts("small", "earth", 2000, 4000, 1_000_000, 600),
+        *make_bidirectional_contacts("large", "earth", 9000, 9600),
         *options.pop("contacts", []),
     ]
     flows = [make_flow(node, "earth", count=count, size=10_000) for node in ("captive", "flexible")]
@@ -90,7 +95,7 @@ def test_quotas_deliver_nearly_all_of_a_plan_that_just_fits(count):
 
 def test_bundles_of_a_lost_contact_take_a_later_one():
     run_config = make_small_relay(
-        contacts=both_ways("flexible", "large", 6000, 6600),
+        contacts=make_bidirectional_contacts("flexible", "large", 6000, 6600),
         faults=[make_fault("flexible", "large", 0, 1000)],
     )
     assert run_and_audit(run_config).delivered >= SMALL_RELAY_COUNT
@@ -98,9 +103,9 @@ def test_bundles_of_a_lost_contact_take_a_later_one():
 
 def test_bundles_for_an_ending_downlink_overtake_older_ones():
     contacts = [
-        *both_ways("rover", "relay", 1000, 1100),
-        *both_ways("relay", "near", 1000, 1050),
-        *both_ways("relay", "far", 2000, 2040),
+        *make_bidirectional_contacts("rover", "relay", 1000, 1100),
+        *make_bidirectional_contacts("relay", "near", 1000, 1050),
+        *make_bidirectional_contacts("relay", "far", 2000, 2040),
     ]
     flows = [
         make_flow("rover", "far", count=600, size=10_000, interval=0.1, lifetime=2050),
@@ -131,8 +136,8 @@ def test_small_relay_forwards_many_times_its_storage_in_one_contact(
     uplink_delay, downlink_delay, storage, expected
 ):
     contacts = [
-        *both_ways("rover", "relay", 100, 3000, 1_000_000, uplink_delay),
-        *both_ways("relay", "earth", 1500, 2500, 1_000_000, downlink_delay),
+        *make_bidirectional_contacts("rover", "relay", 100, 3000, 1_000_000, uplink_delay),
+        *make_bidirectional_contacts("relay", "earth", 1500, 2500, 1_000_000, downlink_delay),
     ]
     flows = [make_flow("rover", "earth", count=500, size=10_000, interval=0.1)]
     run_config = make_run_config(

@@ -4,7 +4,7 @@ import pytest
 
 from lighttime.ledger import schema
 from tests.protocol.test_stalls import replay_audited
-from tests.support.scenarios import both_ways, make_flow
+from tests.support.scenarios import make_bidirectional_contacts, make_flow
 
 HOUR_S = 3600
 
@@ -15,9 +15,9 @@ def test_submissions_after_a_conjunction_take_no_storage_during_it(relay_flow_ho
     contacts = []
     for hour in range(26):
         start = hour * HOUR_S
-        contacts += both_ways("rover", "relay", start + 1800, start + 2100)
+        contacts += make_bidirectional_contacts("rover", "relay", start + 1800, start + 2100)
         if not 2 <= hour < 12:
-            contacts += both_ways("relay", "earth", start, start + 1500, 1e6, 60)
+            contacts += make_bidirectional_contacts("relay", "earth", start, start + 1500, 1e6, 60)
     # Over 2,000 submissions get no reservations, which would disable the forecast shares.
     flows = [
         make_flow("rover", "earth", count=24 * HOUR_S // 40, size=2000, interval=40),

@@ -3,9 +3,17 @@ import pytest
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, SECOND
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
-LATE_DOWNLINK = [*both_ways("a", "b", 0, 30_000), *both_ways("b", "c", 5000, 30_000)]
+LATE_DOWNLINK = [
+    *make_bidirectional_contacts("a", "b", 0, 30_000),
+    *make_bidirectional_contacts("b", "c", 5000, 30_000),
+]
 
 
 def test_source_fragments_and_destination_reassembles():
@@ -48,7 +56,9 @@ def test_full_source_refuses_unless_the_flow_retries(retry):
 
 def test_opposing_flows_cross_full_relays():
     contacts = [
-        c for pair in ("ab", "bc", "cd") for c in both_ways(*pair, 2000 * (pair == "bc"), 60_000)
+        c
+        for pair in ("ab", "bc", "cd")
+        for c in make_bidirectional_contacts(*pair, 2000 * (pair == "bc"), 60_000)
     ]
     flows = [make_flow(*pair, count=100, size=10_000) for pair in ("ad", "da")]
     run = RecordedRun(make_run_config(contacts, flows, storage={"b": 100_000, "c": 100_000}))
@@ -67,9 +77,9 @@ def test_crash_loses_and_repeats_nothing(node, crash_time):
 
 def test_announced_outage_reroutes_before_the_contact_ends():
     contacts = [
-        *both_ways("a", "c", 100, 9000),
-        *both_ways("a", "b", 200, 9000),
-        *both_ways("b", "c", 0, 9000),
+        *make_bidirectional_contacts("a", "c", 100, 9000),
+        *make_bidirectional_contacts("a", "b", 200, 9000),
+        *make_bidirectional_contacts("b", "c", 0, 9000),
     ]
     faults = [make_fault("a", "c", announced=True)]
     run = RecordedRun(
@@ -81,7 +91,7 @@ def test_announced_outage_reroutes_before_the_contact_ends():
 
 
 def test_expiry_reports_cross_a_full_relay():
-    contacts = [*LATE_DOWNLINK, *both_ways("b", "d", 0, 30_000)]
+    contacts = [*LATE_DOWNLINK, *make_bidirectional_contacts("b", "d", 0, 30_000)]
     flows = [
         make_flow("a", "c", count=300, size=20_000, priority=BULK),
         make_flow("a", "c", start=3000, lifetime=100, report_to="d"),

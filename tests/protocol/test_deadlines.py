@@ -11,15 +11,20 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
 from lighttime.scenario.resolve import build_run_config
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 
 HOUR = 3600
 LIFETIME = 100 * HOUR
 MEGABYTE = 1_000_000
 # Each pass carries 19 MB.
 TWO_PASSES = [
-    *both_ways("rover", "orbiter", HOUR, HOUR + 600, 256_000, 0.01),
-    *both_ways("rover", "orbiter", 10 * HOUR, 10 * HOUR + 1200, 256_000, 0.01),
+    *make_bidirectional_contacts("rover", "orbiter", HOUR, HOUR + 600, 256_000, 0.01),
+    *make_bidirectional_contacts("rover", "orbiter", 10 * HOUR, 10 * HOUR + 1200, 256_000, 0.01),
 ]
 
 
@@ -77,11 +82,13 @@ def test_rows_of_one_list_have_their_own_deadlines(is_backlog, size, count):
 
 def test_relay_knows_the_deadline():
     contacts = [
-        *both_ways("rover", "orbiter", 0, 600, 2_000_000, 0.01),
+        *make_bidirectional_contacts("rover", "orbiter", 0, 600, 2_000_000, 0.01),
         *[
             contact
             for start in (HOUR, 10 * HOUR)
-            for contact in both_ways("orbiter", "earth", start, start + 600, 256_000, 100)
+            for contact in make_bidirectional_contacts(
+                "orbiter", "earth", start, start + 600, 256_000, 100
+            )
         ],
     ]
     flows = [
@@ -128,7 +135,7 @@ def test_added_pass_restores_a_deadline():
 def list_relay_contacts(name, start, duration, loss):
     """Return a pass to the relay `name` and its downlink, with 12 minutes of light time."""
     return [
-        *both_ways("rover", name, 0, 600, 2_000_000, 0.01),
+        *make_bidirectional_contacts("rover", name, 0, 600, 2_000_000, 0.01),
         (name, "earth", start, start + duration, 200_000, 720, loss),
         ("earth", name, start, start + duration + HOUR, 8000, 720),
     ]
@@ -194,11 +201,11 @@ def test_block_is_not_repeated_if_its_repair_meets_the_deadline():
 
 def test_interrupted_block_takes_the_only_route_that_meets_its_deadline():
     contacts = [
-        *both_ways("rover", "first", 0, 600, 256_000, 0.01),
-        *both_ways("rover", "first", 1700, 2300, 256_000, 0.01),
-        *both_ways("rover", "second", 1500, 2300, 256_000, 0.01),
-        *both_ways("first", "earth", 0, 3000, 10_000_000, 0.01),
-        *both_ways("second", "earth", 0, 3000, 10_000_000, 0.01),
+        *make_bidirectional_contacts("rover", "first", 0, 600, 256_000, 0.01),
+        *make_bidirectional_contacts("rover", "first", 1700, 2300, 256_000, 0.01),
+        *make_bidirectional_contacts("rover", "second", 1500, 2300, 256_000, 0.01),
+        *make_bidirectional_contacts("first", "earth", 0, 3000, 10_000_000, 0.01),
+        *make_bidirectional_contacts("second", "earth", 0, 3000, 10_000_000, 0.01),
     ]
     flows = [make_product("urgent", 500_000, "earth", deadline=1600)]
     faults = [make_fault("rover", "first", 5, 600, announced=True)]

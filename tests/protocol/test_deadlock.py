@@ -10,9 +10,9 @@ from lighttime.plan.constants import BULK, BUNDLE_STORAGE_OVERHEAD, EXPEDITED, S
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.storage_status import (
-    Claim,
     Credit,
     CreditRequest,
+    EvictionRequest,
     Stall,
     StorageStatus,
     decode_status,
@@ -20,12 +20,12 @@ from lighttime.protocol.custody.storage_status import (
 )
 from lighttime.protocol.routing.outages import Outage
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from verification.fault_simulation import check_seed
 
 
 def run_scenario(contacts, flows, **options):
-    """Return the audited run's summary and the number of bundles queued under a claim."""
+    """Return the audited run's summary and the number of bundles queued for an eviction."""
     run_config = make_run_config(contacts, flows, **options)
     run = RecordedRun(run_config)
     summary = audit_ledgers(
@@ -42,7 +42,11 @@ def run_scenario(contacts, flows, **options):
 @pytest.mark.parametrize("path", ["ab", "arb", "arsb"])
 def test_nodes_exchange_submissions_of_over_half_their_budgets(algorithm, path):
     summary, exchanged_count = run_scenario(
-        [contact for hop in pairwise(path) for contact in both_ways(*hop, 100, 100_000)],
+        [
+            contact
+            for hop in pairwise(path)
+            for contact in make_bidirectional_contacts(*hop, 100, 100_000)
+        ],
         [make_flow("a", "b", size=70_000), make_flow("b", "a", size=80_000, priority=BULK)],
         storage={name: 100_000 if name in "ab" else 40_000 for name in path},
         settings=[f"routing.algorithm={algorithm}"],
@@ -54,7 +58,7 @@ def test_nodes_exchange_submissions_of_over_half_their_budgets(algorithm, path):
 @pytest.mark.parametrize("size", [186_000, 194_000, 197_000])
 def test_submission_that_nearly_fills_its_source_passes_a_backlog_for_that_source(size):
     summary, _ = run_scenario(
-        both_ways("a", "b", 100, 100_000),
+        make_bidirectional_contacts("a", "b", 100, 100_000),
         [make_flow("a", "b", size=size), make_flow("b", "a", count=32, size=10_000)],
         storage={"a": 200_000, "b": 500_000},
     )
@@ -64,7 +68,7 @@ def test_submission_that_nearly_fills_its_source_passes_a_backlog_for_that_sourc
 @pytest.mark.xfail(strict=True, reason="journal/bugs/nearly-full-source-deadlock.md")
 def test_neighbors_exchange_submissions_that_nearly_fill_both():
     summary, _ = run_scenario(
-        both_ways("a", "b", 100, 20_000),
+        make_bidirectional_contacts("a", "b", 100, 20_000),
         [make_flow("a", "b", size=970_000), make_flow("b", "a", size=970_000)],
         storage={"a": 1_000_000, "b": 1_000_000},
     )
@@ -73,7 +77,7 @@ def test_neighbors_exchange_submissions_that_nearly_fill_both():
 
 def test_expedited_backlog_does_not_block_the_delivery_that_frees_its_next_hop():
     summary, _ = run_scenario(
-        both_ways("a", "b", 100, 100_000),
+        make_bidirectional_contacts("a", "b", 100, 100_000),
         [
             make_flow("a", "b", count=20, size=1400, priority=EXPEDITED),
             make_flow("b", "a", count=3, size=200),
@@ -86,9 +90,9 @@ def test_expedited_backlog_does_not_block_the_delivery_that_frees_its_next_hop()
 def test_chain_of_full_nodes_that_waits_for_a_contact_exchanges_nothing():
     summary, exchanged_count = run_scenario(
         [
-            *both_ways("a", "b", 100, 100_000),
-            *both_ways("b", "c", 100, 100_000),
-            *both_ways("c", "d", 50_000, 100_000),
+            *make_bidirectional_contacts("a", "b", 100, 100_000),
+            *make_bidirectional_contacts("b", "c", 100, 100_000),
+            *make_bidirectional_contacts("c", "d", 50_000, 100_000),
         ],
         [
             make_flow(source, "d", count=40, size=2000, start=10 * index)
@@ -103,7 +107,11 @@ def test_chain_of_full_nodes_that_waits_for_a_contact_exchanges_nothing():
 
 def test_neighbor_with_only_its_headroom_takes_an_evicted_bundle():
     summary, _ = run_scenario(
-        [contact for hop in pairwise("abcd") for contact in both_ways(*hop, 100, 100_000)],
+        [
+            contact
+            for hop in pairwise("abcd")
+            for contact in make_bidirectional_contacts(*hop, 100, 100_000)
+        ],
         [
             make_flow("a", "d", size=73879, count=6, priority=BULK),
             make_flow("d", "a", size=83418, count=6, priority=EXPEDITED, retry=True),
@@ -119,7 +127,7 @@ def test_neighbor_with_only_its_headroom_takes_an_evicted_bundle():
 def test_incomplete_submissions_do_not_slow_a_small_destination():
     """Segment loss fills the destination with incomplete submissions."""
     summary, _ = run_scenario(
-        both_ways("a", "b", 100, 20_000, 1e6, 60, 0.05),
+        make_bidirectional_contacts("a", "b", 100, 20_000, 1e6, 60, 0.05),
         [make_flow("a", "b", count=60, size=300_000)],
         storage={"b": 1_000_000},
         settings=["routing.algorithm=sabr"],
@@ -135,9 +143,9 @@ def test_incomplete_submissions_do_not_slow_a_small_destination():
         pytest.param(16_891, id="relay is full of fragments that the destination refuses"),
         pytest.param(12_176, id="the same on a one-way ring"),
         pytest.param(7819, id="crash restores an exchanged copy"),
-        pytest.param(600_145, id="a neighbor grants a claim after its last contact"),
-        pytest.param(605_347, id="an evicted fragment returns before the claiming one arrives"),
-        pytest.param(6017, id="router defers the claiming submission"),
+        pytest.param(600_145, id="a neighbor grants a request after its last contact"),
+        pytest.param(605_347, id="an evicted fragment returns before the requesting one arrives"),
+        pytest.param(6017, id="router defers the requesting submission"),
     ],
 )
 def test_simulated_deadlock_is_resolved(seed):
@@ -204,7 +212,10 @@ def test_late_signal_for_an_evicted_fragment_keeps_its_assembly_consistent():
         assert abandoned_count
 
     run_config = make_run_config(
-        [*both_ways("a", "b", 0, 54, 10_000, 0.01), *both_ways("a", "b", 100, 20_000)],
+        [
+            *make_bidirectional_contacts("a", "b", 0, 54, 10_000, 0.01),
+            *make_bidirectional_contacts("a", "b", 100, 20_000),
+        ],
         [
             make_flow("a", "b", size=70_000, priority=BULK),
             make_flow("a", "b", size=70_000, priority=EXPEDITED, start=90),
@@ -235,7 +246,9 @@ def test_lent_headroom_counts_toward_the_reserve():
     ("size", "capacity"), [(1400, 3000), (70_000, 100_000), (10**9, 1002 * 10**6)]
 )
 def test_fragments_leave_space_for_one_more_bundle(size, capacity):
-    plan = make_run_config(both_ways("a", "b", 0, 100, 1e10), storage={"b": capacity}).plan
+    plan = make_run_config(
+        make_bidirectional_contacts("a", "b", 0, 100, 1e10), storage={"b": capacity}
+    ).plan
     fragment_size = choose_fragment_size(plan, 10**9, 0, 1, size)
     assert compute_charge(size, fragment_size) + fragment_size + BUNDLE_STORAGE_OVERHEAD <= capacity
     assert choose_fragment_size(plan, 10**9, 0, 1, size // 8) == 10**9
@@ -243,7 +256,9 @@ def test_fragments_leave_space_for_one_more_bundle(size, capacity):
 
 @pytest.mark.parametrize("credit", [None, Credit(900, [1, 2, 3, 4], {517: 300})])
 @pytest.mark.parametrize("requests", [[], [CreditRequest(517, 9000, 300)]])
-@pytest.mark.parametrize("stall", [None, Stall(True, 3, Claim((-2, 5, 0, 2), 1, 900, 300), None)])
+@pytest.mark.parametrize(
+    "stall", [None, Stall(True, 3, EvictionRequest((-2, 5, 0, 2), 1, 900, 300), None)]
+)
 @pytest.mark.parametrize("outages", [[], [Outage(1, 2, 300, 4000)]])
 def test_storage_status_round_trip(credit, requests, stall, outages):
     status = StorageStatus(2, credit, requests, stall, outages)
@@ -253,7 +268,7 @@ def test_storage_status_round_trip(credit, requests, stall, outages):
 def test_submission_that_blocks_an_expedited_one_is_overdue_after_the_expedited_timeout():
     options = {"priority": EXPEDITED, "lifetime": 800}
     summary, exchanged_count = run_scenario(
-        both_ways("a", "b", 100, 20_000),
+        make_bidirectional_contacts("a", "b", 100, 20_000),
         [make_flow("a", "b", size=70_000, **options), make_flow("b", "a", size=80_000)],
         storage={"a": 100_000, "b": 100_000},
     )
@@ -266,7 +281,11 @@ def test_expedited_flow_is_delivered_against_opposing_traffic_on_slow_links():
     delays = {"ab": 1, "bc": 60, "cd": 5}
     urgent = {"priority": EXPEDITED, "interval": 0.01, "retry": True}
     summary, _ = run_scenario(
-        [row for pair, delay in delays.items() for row in both_ways(*pair, 300, 8000, 4000, delay)],
+        [
+            row
+            for pair, delay in delays.items()
+            for row in make_bidirectional_contacts(*pair, 300, 8000, 4000, delay)
+        ],
         [
             make_flow("a", "d", size=15_000, count=13, start=91, lifetime=2000, **urgent),
             make_flow(
@@ -282,9 +301,11 @@ def test_expedited_flow_is_delivered_against_opposing_traffic_on_slow_links():
 
 def test_eviction_uses_a_link_that_ends_early_if_there_is_no_other():
     week_s = 7 * 86_400
-    contacts = both_ways("a", "r", 100, week_s, 2e6) + both_ways("s", "b", 100, week_s, 2e6)
+    contacts = make_bidirectional_contacts(
+        "a", "r", 100, week_s, 2e6
+    ) + make_bidirectional_contacts("s", "b", 100, week_s, 2e6)
     summary, _ = run_scenario(
-        contacts + both_ways("r", "s", 100, week_s * 3 // 7, 2e6),
+        contacts + make_bidirectional_contacts("r", "s", 100, week_s * 3 // 7, 2e6),
         [
             make_flow("a", "b", size=4_000_000, priority=EXPEDITED),
             make_flow("b", "a", size=3_000_000),
@@ -295,9 +316,9 @@ def test_eviction_uses_a_link_that_ends_early_if_there_is_no_other():
 
 
 def test_fragments_that_fill_a_relay_pass_an_opposing_flow():
-    contacts = both_ways("a", "r", 0, 20_000, 50_000)
+    contacts = make_bidirectional_contacts("a", "r", 0, 20_000, 50_000)
     for start in range(1, 20_000, 80):
-        contacts += both_ways("r", "b", start, start + 10, 4000)
+        contacts += make_bidirectional_contacts("r", "b", start, start + 10, 4000)
     summary, _ = run_scenario(
         contacts,
         [

@@ -8,7 +8,7 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, SECOND
 from lighttime.plan.errors import InputError
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from verification.fault_simulation import check_seed, merge_ledgers
 from verification.progress import find_stalls
 
@@ -28,8 +28,12 @@ def count_exchanged(run):
 def test_hop_that_accepts_bundles_in_every_round_trip_is_not_claimed(delay):
     contacts = []
     for start in range(HOUR_S, 7 * DAY_S, 2 * HOUR_S):
-        contacts += both_ways("earth", "relay", start - 1200, start + HOUR_S, 256_000, 1100)
-        contacts += both_ways("relay", "probe", start, start + 600, 256_000, delay)
+        contacts += make_bidirectional_contacts(
+            "earth", "relay", start - 1200, start + HOUR_S, 256_000, 1100
+        )
+        contacts += make_bidirectional_contacts(
+            "relay", "probe", start, start + 600, 256_000, delay
+        )
     run = run_scenario(
         contacts,
         [
@@ -46,7 +50,7 @@ def test_hop_that_accepts_bundles_in_every_round_trip_is_not_claimed(delay):
 @pytest.mark.parametrize("upload_size", [40_000, 46_000])
 def test_node_that_is_under_half_full_grants_a_claim_for_a_reassembly(delay, upload_size):
     run = run_scenario(
-        both_ways("orbiter", "earth", 0, DAY_S, 2e6, delay),
+        make_bidirectional_contacts("orbiter", "earth", 0, DAY_S, 2e6, delay),
         [
             make_flow("orbiter", "earth", size=66_000),
             make_flow("earth", "orbiter", size=upload_size, priority=BULK),
@@ -83,7 +87,7 @@ def test_declined_fragments_wait_for_space_for_their_submission():
     options = {"size": 3_000_000, "priority": EXPEDITED}
     flows = [make_flow("rover", "center", **options)]
     for station in stations:
-        contacts += both_ways(station, "center", 0, 4 * HOUR_S, 1e8, 0.05)
+        contacts += make_bidirectional_contacts(station, "center", 0, 4 * HOUR_S, 1e8, 0.05)
         flows.append(make_flow(station, "center", start=100, count=4, **options))
     run = run_scenario(contacts, flows, storage={"center": 3_300_000})
     assert run.sum_field(schema.DELIVER) == 13
@@ -92,12 +96,18 @@ def test_declined_fragments_wait_for_space_for_their_submission():
 
 def test_expedited_submission_displaces_incomplete_bulk_within_its_lifetime():
     run_config = make_run_config(
-        [*both_ways("a", "earth", 0, 2000, 8e6), *both_ways("b", "earth", 100, 180)],
+        [
+            *make_bidirectional_contacts("a", "earth", 0, 2000, 8e6),
+            *make_bidirectional_contacts("b", "earth", 100, 180),
+        ],
         [
             make_flow("b", "earth", size=8_000_000, priority=BULK),
             make_flow("a", "earth", size=8_000_000, priority=EXPEDITED, start=500, lifetime=600),
         ],
-        actual=[*both_ways("a", "earth", 0, 2000, 8e6), *both_ways("b", "earth", 100, 160)],
+        actual=[
+            *make_bidirectional_contacts("a", "earth", 0, 2000, 8e6),
+            *make_bidirectional_contacts("b", "earth", 100, 160),
+        ],
         storage={"a": 8_500_000, "earth": 8_500_000},
         payload_mode="virtual",
     )
@@ -112,7 +122,7 @@ def test_credit_ends_with_the_last_return_contact(algorithm):
     contacts = [
         ("rover", "orbiter", 0, DAY_S, 2e6, 0.01),
         ("orbiter", "rover", 0, 1800, 256_000, 0.01),
-        *both_ways("orbiter", "earth", HOUR_S, DAY_S, 2e6, 240),
+        *make_bidirectional_contacts("orbiter", "earth", HOUR_S, DAY_S, 2e6, 240),
     ]
     options = {"size": 64_000, "lifetime": 6 * HOUR_S}
     flows = [
@@ -131,7 +141,7 @@ def test_credit_ends_with_the_last_return_contact(algorithm):
 def run_opposing_backlogs(size, count, lifetime=10 * DAY_S, contacts=(), orbiter_storage=1_000_000):
     options = {"submissions": [(0, size)] * count, "is_backlog": True, "lifetime": lifetime}
     return run_scenario(
-        [*both_ways("orbiter", "earth", 0, 7 * DAY_S, 256_000, 240), *contacts],
+        [*make_bidirectional_contacts("orbiter", "earth", 0, 7 * DAY_S, 256_000, 240), *contacts],
         [make_flow("orbiter", "earth", **options), make_flow("earth", "orbiter", **options)],
         storage={"orbiter": orbiter_storage, "earth": 1_000_000},
     )
@@ -149,13 +159,15 @@ def test_backlogs_that_leave_no_space_for_a_fragment_are_refused_unless_they_exp
 
 
 def test_backlogs_are_fragmented_although_a_third_node_has_space():
-    run = run_opposing_backlogs(64_000, 15, contacts=both_ways("orbiter", "rover", 0, 100))
+    run = run_opposing_backlogs(
+        64_000, 15, contacts=make_bidirectional_contacts("orbiter", "rover", 0, 100)
+    )
     assert run.sum_field(schema.DELIVER) == 30
 
 
 def test_full_backlogs_strand_no_bundle_at_a_third_node_whose_link_ends():
     """The first block from "earth" needs the freed storage 140 s after the rover's last contact."""
-    contacts = both_ways("orbiter", "rover", 0, 100)
+    contacts = make_bidirectional_contacts("orbiter", "rover", 0, 100)
     run = run_opposing_backlogs(9744, 100, contacts=contacts, orbiter_storage=1_010_101)
     assert [node.bundle_capacity for node in run.run_config.plan.nodes[:2]] == [1_000_000] * 2
     assert [run.sum_field(schema.HELD, node=node) for node in ("orbiter", "earth")] == [100, 100]
@@ -166,7 +178,7 @@ def run_unequal_backlogs(first_sizes, second_sizes, max_bundle_size, storage=100
         [(0, size) for size in sizes] for sizes in (first_sizes, second_sizes)
     )
     return run_scenario(
-        both_ways("a", "b", 100, 7 * DAY_S, 1e6, 1060),
+        make_bidirectional_contacts("a", "b", 100, 7 * DAY_S, 1e6, 1060),
         [
             make_flow("a", "b", submissions=first_rows, is_backlog=True, priority=BULK),
             make_flow("b", "a", submissions=second_rows, is_backlog=True),
@@ -219,7 +231,7 @@ def test_backlogs_with_space_for_only_their_smallest_rows_drain_or_are_refused()
 
 def test_bundles_are_not_evicted_to_a_neighbor_whose_link_ends():
     contacts = [
-        *both_ways("a", "b", 100, 5 * DAY_S, 1e6, 1320),
+        *make_bidirectional_contacts("a", "b", 100, 5 * DAY_S, 1e6, 1320),
         *(("b", "z", 0, DAY_S), ("z", "b", 0, 6 * HOUR_S)),
     ]
     run = run_scenario(
@@ -243,7 +255,7 @@ def test_eviction_avoids_an_early_link_for_which_no_bundle_waits():
 
 def test_progress_check_detects_a_sender_that_stops():
     run_config = make_run_config(
-        both_ways("a", "b", 100, 5 * DAY_S, 1e6, 600), [make_flow("a", "b")]
+        make_bidirectional_contacts("a", "b", 100, 5 * DAY_S, 1e6, 600), [make_flow("a", "b")]
     )
     rows = merge_ledgers(RecordedRun(run_config).simulation)
     assert not list(find_stalls(run_config, rows))
@@ -259,7 +271,7 @@ def test_neighbor_whose_pass_comes_first_does_not_take_all_credit(algorithm):
             (("b", "relay"), 8000),
             (("relay", "c"), 12_000),
         ):
-            contacts += both_ways(*hop, start + offset, start + offset + 600)
+            contacts += make_bidirectional_contacts(*hop, start + offset, start + offset + 600)
     flows = [
         make_flow("a", "c", size=10_000, count=700, interval=0.1),
         make_flow("b", "c", size=10_000, count=40, start=5000),
@@ -272,10 +284,10 @@ def test_neighbor_whose_pass_comes_first_does_not_take_all_credit(algorithm):
 
 @pytest.mark.parametrize("max_bundle_size", [10_000, 1_000_000])
 def test_submissions_that_fit_beside_a_granted_claim_do_not_wait_for_their_own(max_bundle_size):
-    """One claim takes four passes, so 145 claims would take seven weeks."""
+    """One eviction takes four passes, so 145 evictions would take seven weeks."""
     contacts = []
     for start in range(800, 10 * DAY_S, 2 * HOUR_S):
-        contacts += both_ways("a", "b", start, start + 840, 1e6, 1200)
+        contacts += make_bidirectional_contacts("a", "b", start, start + 840, 1e6, 1200)
     run = run_scenario(
         contacts,
         [

@@ -15,10 +15,10 @@ from lighttime.protocol.bp.encoder import (
 )
 from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.bp.report_subject import ReportSubject
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 
 CBOR_WIDTH_BOUNDARIES = [1, 23, 24, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32]
-PLAN = make_scenario(both_ways("rover", "earth", 0, 60)).plan
+PLAN = make_scenario(make_bidirectional_contacts("rover", "earth", 0, 60)).plan
 
 
 def draw_encoder(random):

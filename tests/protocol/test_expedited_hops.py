@@ -7,7 +7,7 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
 from tests.support import priority_cases
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 def list_passing_bursts(run, node, start):
@@ -61,7 +61,7 @@ def test_faster_link_continues_the_block_of_a_slower_one(priority, aggregate):
 
 
 def test_slow_link_with_a_longer_delay_does_not_delay_every_block():
-    contacts = both_ways("a", "b", 0, 3000, 256_000, 600, 0, "fast")
+    contacts = make_bidirectional_contacts("a", "b", 0, 3000, 256_000, 600, 0, "fast")
     contacts.append(("a", "b", 0, 3000, 8000, 900, 0, "slow"))
     flow = make_flow("a", "b", count=60, size=100_000, lifetime=890)
     run = RecordedRun(make_run_config(contacts, [flow], payload_mode="virtual"))

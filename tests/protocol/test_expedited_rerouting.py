@@ -3,16 +3,29 @@
 from lighttime.plan.constants import BULK, EXPEDITED
 from tests.protocol.test_expedited_hops import assert_full_delivery, list_passing_bursts
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def test_replanned_bundle_does_not_wait_for_the_previous_hop_that_it_avoids():
     contacts = [
         ("source", "relay", 0, 10),
         ("relay", "source", 1000, 1010),
-        *both_ways("source", "sink", 1020, 1030),
-        *(c for start in (100, 500, 1500) for c in both_ways("relay", "next", start, start + 10)),
-        *(c for start in (120, 2000) for c in both_ways("next", "sink", start, start + 10)),
+        *make_bidirectional_contacts("source", "sink", 1020, 1030),
+        *(
+            c
+            for start in (100, 500, 1500)
+            for c in make_bidirectional_contacts("relay", "next", start, start + 10)
+        ),
+        *(
+            c
+            for start in (120, 2000)
+            for c in make_bidirectional_contacts("next", "sink", start, start + 10)
+        ),
     ]
     flows = [
         make_flow("source", "sink", priority=EXPEDITED),

@@ -8,11 +8,13 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
-LONG_PASS = both_ways("a", "b", 1000, 2000)
+LONG_PASS = make_bidirectional_contacts("a", "b", 1000, 2000)
 SHORT_PASSES = [
-    contact for start in range(100, 2000, 100) for contact in both_ways("a", "b", start, start + 1)
+    contact
+    for start in range(100, 2000, 100)
+    for contact in make_bidirectional_contacts("a", "b", start, start + 1)
 ]
 
 
@@ -37,7 +39,7 @@ CASES = pytest.mark.parametrize(
     [
         (LONG_PASS, {}),
         (LONG_PASS, {"b": 10_000_000}),
-        (SHORT_PASSES + both_ways("a", "b", 3000, 3010), {}),
+        (SHORT_PASSES + make_bidirectional_contacts("a", "b", 3000, 3010), {}),
     ],
     ids=["unlimited neighbor", "limited neighbor", "short passes"],
 )
@@ -72,7 +74,7 @@ def test_backlog_spends_the_overhead_that_fits_to_pass_a_full_neighbor():
         make_flow("b", "a", size=10_000, count=17),
     ]
     storage = {"a": 200_000, "b": 200_000}
-    contacts = both_ways("a", "b", 100, 100_000)
+    contacts = make_bidirectional_contacts("a", "b", 100, 100_000)
     assert count_deliveries(make_run_config(contacts, flows, storage=storage)) == 20
 
 
@@ -128,7 +130,7 @@ def test_opposing_backlogs_of_unequal_rows_arrive_within_their_lifetimes():
     contacts = [
         contact
         for start in range(100, 100_000, 5000)
-        for contact in both_ways("a", "b", start, start + 1500, 256_000, 240)
+        for contact in make_bidirectional_contacts("a", "b", start, start + 1500, 256_000, 240)
     ]
     run_config = make_run_config(contacts, flows, storage={"a": 300_000, "b": 100_000})
     assert count_deliveries(run_config) == 20

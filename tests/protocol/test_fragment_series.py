@@ -15,11 +15,19 @@ from lighttime.protocol.bp.encoder import BundleEncoder
 from lighttime.protocol.bp.fragment_series import fragment_into_series, get_bundle_range
 from lighttime.protocol.bp.header import Header, fragment_header
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 FRAGMENT_SIZE = 70_000
 SETTINGS = [f"max_bundle_size={FRAGMENT_SIZE} B", "routing.planner=none"]
-CHAIN = [*both_ways("a", "b", 100, 400, 2e7), *both_ways("b", "c", 500, 800, 2e7)]
+CHAIN = [
+    *make_bidirectional_contacts("a", "b", 100, 400, 2e7),
+    *make_bidirectional_contacts("b", "c", 500, 800, 2e7),
+]
 SEQUENCE = 9
 
 
@@ -105,7 +113,9 @@ def draw_run_config(seed):
     for first, second in ("ab", "ac", "bd", "cd", "bc"):
         values = random.choice([5e5, 4e6]), random.choice([0.01, 40]), random.choice([0, 0.002])
         for start in range(random.randrange(900), 9000, 900):
-            contacts += both_ways(first, second, start, start + random.uniform(10, 300), *values)
+            contacts += make_bidirectional_contacts(
+                first, second, start, start + random.uniform(10, 300), *values
+            )
         start = random.uniform(0, 3000)
         faults.append(make_fault(first, second, start, start + random.uniform(5, 1200)))
     flows = [

@@ -9,7 +9,7 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, SECOND
 from tests.emulator.test_state_pickle import run_with_restores
 from tests.protocol.test_stalls import replay_audited
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 PASS_SIZE = 1_000_000
 
@@ -35,7 +35,7 @@ def test_pass_of_one_megabyte_delivers_the_products_that_fit(sizes, lifetime_ste
         make_flow("rover", "earth", size=size, lifetime=1000 + lifetime_step * index)
         for index, size in enumerate(sizes)
     ]
-    contacts = both_ways("rover", "earth", 100, 200, 80_000)
+    contacts = make_bidirectional_contacts("rover", "earth", 100, 200, 80_000)
     run = replay_audited(contacts, flows, end=5000, settings=["max_bundle_size=50000"])
     totals = [sum(subset) for count in (1, 2, 3) for subset in combinations(sizes, count)]
     assert sum_delivered_bytes(run) == max(total for total in totals if total < PASS_SIZE)
@@ -48,23 +48,23 @@ def test_product_with_a_deadline_is_not_held_for_an_equal_one_without(planner):
         make_flow("rover", "earth", size=600_000, lifetime=1010),
     ]
     settings = ["max_bundle_size=50000", f"routing.planner={planner}"]
-    contacts = both_ways("rover", "earth", 100, 200, 80_000)
+    contacts = make_bidirectional_contacts("rover", "earth", 100, 200, 80_000)
     run = replay_audited(contacts, flows, end=5000, settings=settings)
     assert [record.stream for record in run.select_records(schema.DELIVER)] == [0]
 
 
 def test_link_at_twice_its_capacity_completes_products_instead_of_their_first_fragments():
     flow = make_flow("rover", "earth", count=60, size=500_000, interval=25, lifetime=300)
-    contacts = both_ways("rover", "earth", 0, 1800, 80_000)
+    contacts = make_bidirectional_contacts("rover", "earth", 0, 1800, 80_000)
     run = replay_audited(contacts, [flow], settings=["max_bundle_size=20000"])
     assert sum_delivered_bytes(run) >= 0.9 * 1800 * 10_000
 
 
 def test_overloaded_relay_prefers_the_product_whose_other_part_has_arrived():
     contacts = [
-        *both_ways("rover", "earth", 10, 70, 80_000),
-        *both_ways("rover", "relay", 100, 200, 1e6),
-        *both_ways("relay", "earth", 300, 365, 80_000),
+        *make_bidirectional_contacts("rover", "earth", 10, 70, 80_000),
+        *make_bidirectional_contacts("rover", "relay", 100, 200, 1e6),
+        *make_bidirectional_contacts("relay", "earth", 300, 365, 80_000),
     ]
     flows = [
         make_flow("rover", "earth", size=1_000_000, lifetime=1100),
@@ -78,9 +78,9 @@ def test_overloaded_relay_prefers_the_product_whose_other_part_has_arrived():
 def test_bulk_overload_holds_no_normal_product(planner):
     """Stream 1 fits only the first pass, and only without the margin for the later hop."""
     contacts = [
-        *both_ways("rover", "relay", 100, 1100, 80_000, 0.01),
-        *both_ways("rover", "relay", 4000, 5000, 80_000, 0.01),
-        *both_ways("relay", "earth", 0, 20_000, 1e6, 600),
+        *make_bidirectional_contacts("rover", "relay", 100, 1100, 80_000, 0.01),
+        *make_bidirectional_contacts("rover", "relay", 4000, 5000, 80_000, 0.01),
+        *make_bidirectional_contacts("relay", "earth", 0, 20_000, 1e6, 600),
     ]
     flows = [
         make_flow("rover", "earth", count=12, size=1_000_000, lifetime=10_000),
@@ -95,8 +95,8 @@ def test_bulk_overload_holds_no_normal_product(planner):
 @pytest.mark.parametrize("duration", [500, 1700])
 def test_last_lossy_track_repeats_what_it_cannot_repair(duration):
     """The track permits no repair, or one of the two or three that 1% of loss needs."""
-    contacts = both_ways("orbiter", "earth", 0, duration, 1e6, 600, 0.01)
-    contacts += both_ways("orbiter", "earth", 50_000, 60_000, 1e6, 600, 0.01)
+    contacts = make_bidirectional_contacts("orbiter", "earth", 0, duration, 1e6, 600, 0.01)
+    contacts += make_bidirectional_contacts("orbiter", "earth", 50_000, 60_000, 1e6, 600, 0.01)
     flow = make_flow("orbiter", "earth", count=3, size=2_000_000, interval=1, lifetime=20_000)
     run = replay_audited(contacts, [flow])
     assert run.sum_field(schema.DELIVER) == 3
@@ -104,8 +104,8 @@ def test_last_lossy_track_repeats_what_it_cannot_repair(duration):
 
 
 def test_track_that_ends_before_any_report_can_leave_repeats_its_blocks():
-    contacts = both_ways("orbiter", "station", 0, 500, 1e6, 600, 0.01)
-    contacts += both_ways("station", "earth", 0, 60_000)
+    contacts = make_bidirectional_contacts("orbiter", "station", 0, 500, 1e6, 600, 0.01)
+    contacts += make_bidirectional_contacts("station", "earth", 0, 60_000)
     contacts.append(("earth", "orbiter", 50_000, 60_000, 1e6, 600))
     flow = make_flow("orbiter", "earth", count=3, size=2_000_000, interval=1)
     assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) == 3
@@ -113,7 +113,7 @@ def test_track_that_ends_before_any_report_can_leave_repeats_its_blocks():
 
 def test_node_that_holds_products_continues_from_its_pickle():
     flow = make_flow("rover", "earth", count=12, size=500_000, interval=10, lifetime=200)
-    contacts = both_ways("rover", "earth", 0, 400, 80_000)
+    contacts = make_bidirectional_contacts("rover", "earth", 0, 400, 80_000)
     run_config = make_run_config(contacts, [flow], settings=["max_bundle_size=50000"])
     times = range(20 * SECOND, 300 * SECOND, 40 * SECOND)
     assert run_with_restores(run_config, times) == run_in_process(run_config)

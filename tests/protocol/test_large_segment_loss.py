@@ -15,7 +15,7 @@ from lighttime.solvers.tables import _compute_goodput
 from lighttime.tuner.export.bundles import build_bundle_mix
 from lighttime.tuner.export.model import compute_window_size
 from tests.protocol.test_stalls import replay_audited
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 LARGE_SEGMENTS = Settings(ltp=LtpSettings(50_000))
 SEGMENT_LOSS = 1 - 0.99 ** (50_000 / 1400)  # of `LARGE_SEGMENTS`, at a contact's loss rate of 1%
@@ -46,7 +46,7 @@ def test_lossy_hop_without_a_timely_repair_is_avoided():
         ("c", "d", 9000, 11_000, 32_000, 0.01),
         ("a", "d", 4000, 5000, 2e6, 0.01),
     ]
-    contacts = [contact for hop in hops for contact in both_ways(*hop)]
+    contacts = [contact for hop in hops for contact in make_bidirectional_contacts(*hop)]
     flows = [make_flow("a", "d", count=3, size=1_000_000, lifetime=16_000)]
     run = replay_audited(contacts, flows, settings=["ltp.segment_size=65000"])
     assert run.select_records(schema.FORWARD, node="b") == []
@@ -54,7 +54,7 @@ def test_lossy_hop_without_a_timely_repair_is_avoided():
 
 
 def test_derived_retries_outlast_the_loss_of_a_checkpoint():
-    plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01)).plan
+    plan = make_scenario(make_bidirectional_contacts("a", "b", 0, 1000, 1e6, 60, 0.01)).plan
     values = derive_hop_values(plan, LARGE_SEGMENTS, build_hop_profiles(plan)[0], 100_000)
     assert SEGMENT_LOSS ** values["max_retries"] < 1e-6
     round_count = values["custody_timeout"] // values["round_trip"]
@@ -63,7 +63,7 @@ def test_derived_retries_outlast_the_loss_of_a_checkpoint():
 
 def test_exported_window_covers_the_repair_rounds():
     flows = [make_flow("a", "b", size=1_000_000)]
-    plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01), flows).plan
+    plan = make_scenario(make_bidirectional_contacts("a", "b", 0, 1000, 1e6, 60, 0.01), flows).plan
     hop, bundles = build_hop_profiles(plan)[0], build_bundle_mix(plan, LARGE_SEGMENTS)
     round_size = HopParameters(plan, LARGE_SEGMENTS, 0, 1).fixed_timeout // 8000
     round_count = compute_window_size(plan, LARGE_SEGMENTS, hop, bundles) // round_size
@@ -71,8 +71,8 @@ def test_exported_window_covers_the_repair_rounds():
 
 
 def test_forecast_of_blocks_under_repair_is_independent_of_the_segment_size():
-    contacts = both_ways("a", "b", 100, 200, 1e6, 60, 0.001)
-    contacts += both_ways("a", "b", 1000, 3000, 1e6, 60, 0.001)
+    contacts = make_bidirectional_contacts("a", "b", 100, 200, 1e6, 60, 0.001)
+    contacts += make_bidirectional_contacts("a", "b", 1000, 3000, 1e6, 60, 0.001)
     plan = make_scenario(contacts, [make_flow("a", "b", count=50, size=100_000)]).plan
     expected_size = forecast_traffic(plan, Settings()).peak_storage[1]
     assert forecast_traffic(plan, LARGE_SEGMENTS).peak_storage[1] == pytest.approx(expected_size)
@@ -81,7 +81,7 @@ def test_forecast_of_blocks_under_repair_is_independent_of_the_segment_size():
 @pytest.mark.xfail(strict=True, reason="routing takes the loss rate per 1,400 B for any segment")
 def test_routing_rate_is_net_of_the_repairs_of_large_segments():
     flows = [make_flow("a", "b", size=1_000_000)]
-    plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01), flows).plan
+    plan = make_scenario(make_bidirectional_contacts("a", "b", 0, 1000, 1e6, 60, 0.01), flows).plan
     expected_rate = 1e6 * (1 - SEGMENT_LOSS)
     assert _compute_goodput(plan, LARGE_SEGMENTS)[0] == pytest.approx(expected_rate, rel=0.02)
 
@@ -101,12 +101,14 @@ def test_planned_loss_of_a_large_checkpoint_is_no_link_failure(seed):
 
 
 def test_routing_rate_of_small_bundles_is_independent_of_the_segment_size():
-    plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01), [make_flow("a", "b")]).plan
+    plan = make_scenario(
+        make_bidirectional_contacts("a", "b", 0, 1000, 1e6, 60, 0.01), [make_flow("a", "b")]
+    ).plan
     assert _compute_goodput(plan, LARGE_SEGMENTS)[0] == pytest.approx(1e6 * 0.99, rel=0.01)
 
 
 def test_reservation_leaves_time_for_the_repairs_of_large_segments():
-    plan = make_scenario(both_ways("a", "b", 0, 10_000, 1e6, 60, 0.01)).plan
+    plan = make_scenario(make_bidirectional_contacts("a", "b", 0, 10_000, 1e6, 60, 0.01)).plan
     windows = build_graph_tables(plan, plan.contacts.rate)["windows"]
     submission = Submission(0, 0, 0, 1, NORMAL, 0, plan.end, *[1_000_000] * 3, 0)
     (transfer,) = Resources(plan, LARGE_SEGMENTS, windows).find_path(submission, Margins(), None)
@@ -139,10 +141,10 @@ def test_large_flow_leaves_small_expedited_bundles_a_route_on_a_lossy_link(loss,
 
 def test_backlog_for_a_lossy_relay_counts_the_repairs_of_large_segments():
     contacts = [
-        *both_ways("rover", "lossy", 0, 600, 2e6, 0.01),
-        *both_ways("rover", "clean", 0, 600, 2e6, 0.01),
-        *both_ways("lossy", "earth", 1000, 2000, 80_000, 1, 0.01),
-        *both_ways("clean", "earth", 5000, 6000, 80_000, 1),
+        *make_bidirectional_contacts("rover", "lossy", 0, 600, 2e6, 0.01),
+        *make_bidirectional_contacts("rover", "clean", 0, 600, 2e6, 0.01),
+        *make_bidirectional_contacts("lossy", "earth", 1000, 2000, 80_000, 1, 0.01),
+        *make_bidirectional_contacts("clean", "earth", 5000, 6000, 80_000, 1),
     ]
     flow = make_flow("rover", "earth", count=130, size=100_000, interval=0.01)
     settings = ["ltp.segment_size=50000", "routing.planner=none"]

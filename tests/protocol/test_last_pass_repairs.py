@@ -4,13 +4,13 @@ import pytest
 
 from lighttime.ledger import schema
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 @pytest.mark.parametrize(("delay", "duration"), [(700, 1800), (900, 2100)])
 def test_repair_in_flight_outlasts_the_inactivity_timeout(delay, duration):
     """The round trip exceeds `INACTIVITY_TIMEOUT`, and the contact permits one repair."""
-    contacts = both_ways("a", "b", 0, duration, 1e6, delay, 0.001)
+    contacts = make_bidirectional_contacts("a", "b", 0, duration, 1e6, delay, 0.001)
     flows = [make_flow("a", "b", size=1_000_000)]
     options = {"end": 20_000, "settings": ["routing.algorithm=sabr"], "payload_mode": "virtual"}
     runs = [RecordedRun(make_run_config(contacts, flows, seed=n, **options)) for n in range(5)]
@@ -21,7 +21,7 @@ def test_repair_in_flight_outlasts_the_inactivity_timeout(delay, duration):
 def replay_product(size, seed):
     """Replay one product on the only contact, which carries 22.2 MB."""
     run_config = make_run_config(
-        both_ways("a", "b", 0, 1800, 1e5, 60, 0.001),
+        make_bidirectional_contacts("a", "b", 0, 1800, 1e5, 60, 0.001),
         [make_flow("a", "b", size=size)],
         end=5000,
         seed=seed,

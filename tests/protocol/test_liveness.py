@@ -5,7 +5,12 @@ import pytest
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 from verification.leaks import find_residual_state
 
 
@@ -19,7 +24,7 @@ def list_residual_state(run):
 
 def test_block_size_above_the_neighbor_budget_does_not_stall():
     run = run_scenario(
-        both_ways("a", "b", 100, 10_000),
+        make_bidirectional_contacts("a", "b", 100, 10_000),
         [make_flow("a", "b", count=50, size=1000)],
         storage={"b": 20_000},
         settings=["ltp.block_size=1 MB"],
@@ -39,7 +44,7 @@ def test_green_end_of_block_may_overtake_the_red_part_on_parallel_one_way_links(
 @pytest.mark.parametrize("crashes", [[], [("a", 100.001, 5)]])
 def test_fragments_of_one_submission_are_sent_consecutively(crashes):
     run = run_scenario(
-        both_ways("a", "b", 100, 20_000),
+        make_bidirectional_contacts("a", "b", 100, 20_000),
         [make_flow("a", "b", count=40, size=12_000)],
         storage={"b": 100_000},
         crashes=crashes,
@@ -52,7 +57,11 @@ def test_fragments_of_one_submission_are_sent_consecutively(crashes):
 def test_partial_submissions_do_not_fill_their_destination():
     sources = [f"source{index}" for index in range(12)]
     run = run_scenario(
-        [contact for source in sources for contact in both_ways(source, "sink", 0, 50_000)],
+        [
+            contact
+            for source in sources
+            for contact in make_bidirectional_contacts(source, "sink", 0, 50_000)
+        ],
         [make_flow(source, "sink", size=40_000) for source in sources],
         storage={"sink": 120_000},
         settings=["max_bundle_size=4 kB"],
@@ -62,7 +71,11 @@ def test_partial_submissions_do_not_fill_their_destination():
 
 def test_reassembly_does_not_wait_for_the_outbound_bundles_of_the_destination():
     sources = [f"source{index}" for index in range(12)]
-    contacts = [contact for source in sources for contact in both_ways(source, "sink", 100, 50_000)]
+    contacts = [
+        contact
+        for source in sources
+        for contact in make_bidirectional_contacts(source, "sink", 100, 50_000)
+    ]
     flows = [make_flow(source, "sink", size=20_000) for source in sources]
     run = run_scenario(
         contacts,
@@ -75,7 +88,7 @@ def test_reassembly_does_not_wait_for_the_outbound_bundles_of_the_destination():
 
 def test_submission_that_needs_the_destination_reserves_is_reassembled():
     run = run_scenario(
-        both_ways("a", "b", 0, 10_000),
+        make_bidirectional_contacts("a", "b", 0, 10_000),
         [make_flow("a", "b", size=22_000)],
         storage={"b": 24_000},
         settings=["max_bundle_size=4 kB"],
@@ -85,7 +98,7 @@ def test_submission_that_needs_the_destination_reserves_is_reassembled():
 
 def test_node_with_an_oversized_submission_accepts_local_deliveries():
     run = run_scenario(
-        both_ways("a", "b", 100, 10_000),
+        make_bidirectional_contacts("a", "b", 100, 10_000),
         [make_flow("a", "b", size=23_000), make_flow("b", "a", size=100)],
         storage={"a": 25_000, "b": 25_000},
     )
@@ -94,7 +107,10 @@ def test_node_with_an_oversized_submission_accepts_local_deliveries():
 
 def test_refused_expedited_fragments_do_not_starve_the_submission_that_blocks_them():
     run = run_scenario(
-        [*both_ways("a", "b", 0, 54, 10_000, 0.01), *both_ways("a", "b", 100, 5000)],
+        [
+            *make_bidirectional_contacts("a", "b", 0, 54, 10_000, 0.01),
+            *make_bidirectional_contacts("a", "b", 100, 5000),
+        ],
         [
             make_flow("a", "b", size=70_000, priority=BULK),
             make_flow("a", "b", size=70_000, priority=EXPEDITED, green_size=70_000, start=90),
@@ -108,7 +124,7 @@ def test_refused_expedited_fragments_do_not_starve_the_submission_that_blocks_th
 
 def test_sessions_end_after_the_last_contact_of_their_link():
     run = run_scenario(
-        both_ways("a", "b", 0, 40, 10_000),
+        make_bidirectional_contacts("a", "b", 0, 40, 10_000),
         [make_flow("a", "b", size=40_000, lifetime=100)],
         faults=[make_fault("a", "b", 10)],
         end=200_000,

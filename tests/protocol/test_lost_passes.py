@@ -7,7 +7,12 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED
 from tests.protocol.test_stalls import replay_audited
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def replay_lost_pass(priority, storage_size):
@@ -100,8 +105,8 @@ def test_repairs_do_not_expire_bundles_with_an_earlier_deadline(loss, faults):
         ("a", "b", 0, 1800, 2e6, 1200, loss),
         ("b", "a", 0, 1800, 2e6, 1200),
         ("b", "a", 3000, 4000, 8000, 1200),
-        *both_ways("a", "b", 10_000, 13_000, 32_000, 1200),
-        *both_ways("a", "b", 40_000, 50_000, 2e6, 1200),
+        *make_bidirectional_contacts("a", "b", 10_000, 13_000, 32_000, 1200),
+        *make_bidirectional_contacts("a", "b", 40_000, 50_000, 2e6, 1200),
     ]
     flows = [
         make_flow("a", "b", count=400, size=1_000_000),

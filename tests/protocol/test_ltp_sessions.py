@@ -4,7 +4,12 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, SECOND
 from lighttime.protocol.timers import CallbackTimer
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def run_hop(contacts, *, settings=(), faults=(), **flow):
@@ -19,7 +24,7 @@ def sum_data(run, use):
 
 
 def test_lossless_link_retransmits_nothing():
-    run = run_hop(both_ways("a", "b", 0, 9000, 1e6, 900), count=50, size=64_000)
+    run = run_hop(make_bidirectional_contacts("a", "b", 0, 9000, 1e6, 900), count=50, size=64_000)
     assert run.sum_field(schema.DELIVER) == 50
     assert {r.use for r in run.select_records(schema.TRANSMIT)} == {
         schema.USE_FIRST,
@@ -30,7 +35,9 @@ def test_lossless_link_retransmits_nothing():
 
 @pytest.mark.parametrize("loss", [0.01, 0.2])
 def test_only_lost_segments_are_repaired(loss):
-    run = run_hop(both_ways("a", "b", 0, 20_000, 1e6, 30, loss), count=6, size=900_000)
+    run = run_hop(
+        make_bidirectional_contacts("a", "b", 0, 20_000, 1e6, 30, loss), count=6, size=900_000
+    )
     assert run.sum_field(schema.DELIVER) == 6
     assert not run.select_records(schema.CORRUPT)
     share = sum_data(run, schema.USE_REPAIR) / sum_data(run, schema.USE_FIRST)
@@ -38,7 +45,7 @@ def test_only_lost_segments_are_repaired(loss):
 
 
 def test_discretionary_checkpoints_draw_reports_with_consecutive_scopes():
-    contacts = both_ways("a", "b", 0, 2000, 1e5, 5)
+    contacts = make_bidirectional_contacts("a", "b", 0, 2000, 1e5, 5)
     run = run_hop(contacts, size=140_000, settings=["ltp.checkpoint_interval=20"])
     scopes = [record.scope_size for record in run.select_records(schema.FEEDBACK)]
     assert scopes[:-1] == [28_000] * 5
@@ -46,14 +53,20 @@ def test_discretionary_checkpoints_draw_reports_with_consecutive_scopes():
 
 
 def test_timers_are_suspended_until_the_return_contact():
-    contacts = [("a", "b", 0, 100, 1e6, 60), *both_ways("a", "b", 9000, 9900, 1e6, 60)]
+    contacts = [
+        ("a", "b", 0, 100, 1e6, 60),
+        *make_bidirectional_contacts("a", "b", 9000, 9900, 1e6, 60),
+    ]
     run = run_hop(contacts, count=5, size=64_000)
     assert not run.select_records(schema.TIMEOUT)
     assert min(r.time for r in run.select_records(schema.RELEASE, node="a")) > 9000 * SECOND
 
 
 def test_session_spans_contacts():
-    contacts = [*both_ways("a", "b", 0, 50, 1e5), *both_ways("a", "b", 3000, 3500, 1e5)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 50, 1e5),
+        *make_bidirectional_contacts("a", "b", 3000, 3500, 1e5),
+    ]
     run = run_hop(contacts, size=900_000, settings=["routing.algorithm=cgr"])
     assert len(run.select_records(schema.FORWARD)) == 1
     assert run.sum_field(schema.DELIVER) == 1
@@ -61,7 +74,7 @@ def test_session_spans_contacts():
 
 
 def test_green_suffix_is_delivered_once_with_its_gaps():
-    contacts = both_ways("a", "b", 0, 9000, 1e6, 5, 0.1)
+    contacts = make_bidirectional_contacts("a", "b", 0, 9000, 1e6, 5, 0.1)
     run = run_hop(contacts, count=20, size=200_000, green_size=190_000)
     assert run.sum_field(schema.DELIVER) == 20
     assert not run.select_records(schema.CORRUPT)
@@ -70,7 +83,7 @@ def test_green_suffix_is_delivered_once_with_its_gaps():
 
 
 def test_retry_limit_cancels_and_custody_recovers():
-    contacts = both_ways("a", "b", 0, 20_000)
+    contacts = make_bidirectional_contacts("a", "b", 0, 20_000)
     run = run_hop(contacts, faults=[make_fault("a", "b", 0, 500)], settings=["ltp.max_retries=2"])
     assert run.select_records(schema.CANCEL, is_sender=1, reason=2)
     assert run.sum_field(schema.DELIVER) == 1
@@ -79,8 +92,8 @@ def test_retry_limit_cancels_and_custody_recovers():
 def test_custody_repairs_a_one_way_link():
     contacts = [
         ("a", "b", 0, 20_000, 1e6, 1, 0.02),
-        *both_ways("b", "c", 0, 20_000),
-        *both_ways("c", "a", 0, 20_000),
+        *make_bidirectional_contacts("b", "c", 0, 20_000),
+        *make_bidirectional_contacts("c", "a", 0, 20_000),
     ]
     run = run_hop(contacts, count=40, size=10_000)
     assert run.sum_field(schema.DELIVER) == 40
@@ -93,14 +106,14 @@ def test_expedited_bundle_preempts_at_a_segment_boundary():
         make_flow("a", "b", size=900_000, priority=BULK),
         make_flow("a", "b", start=20, priority=EXPEDITED),
     ]
-    run = RecordedRun(make_run_config(both_ways("a", "b", 0, 900, 1e5), flows))
+    run = RecordedRun(make_run_config(make_bidirectional_contacts("a", "b", 0, 900, 1e5), flows))
     (expedited,) = run.select_records(schema.TRANSMIT, priority=EXPEDITED)
     assert 20 * SECOND <= expedited.start < 20.12 * SECOND
     assert run.sum_field(schema.DELIVER) == 2
 
 
 def test_plan_timers_learn_an_unplanned_delay():
-    contacts = both_ways("a", "b", 0, 40_000, 256e3, 300)
+    contacts = make_bidirectional_contacts("a", "b", 0, 40_000, 256e3, 300)
     faults = [make_fault("a", "b", delay=1350), make_fault("b", "a", delay=1350)]
     flow = {"count": 400, "size": 200_000, "interval": 40}
     planned = run_hop(contacts, faults=faults, **flow)
@@ -112,7 +125,7 @@ def test_plan_timers_learn_an_unplanned_delay():
 
 
 def test_block_of_expired_bundles_is_not_repaired():
-    contacts = both_ways("a", "b", 0, 9000, 1e6, 900, 0.1)
+    contacts = make_bidirectional_contacts("a", "b", 0, 9000, 1e6, 900, 0.1)
     run = run_hop(contacts, size=200_000, lifetime=1000)
     assert run.sum_field(schema.REPORT) == 1
     feedback = run.select_records(schema.FEEDBACK)[0]
@@ -126,7 +139,7 @@ def test_a_probe_of_a_session_cancelled_during_an_outage_is_answered():
     outage_end, round_trip = 13_000, 1800
     run = RecordedRun(
         make_run_config(
-            both_ways("a", "b", 0, 60_000, 1e6, round_trip / 2),
+            make_bidirectional_contacts("a", "b", 0, 60_000, 1e6, round_trip / 2),
             [
                 make_flow("a", "b", interval=120, count=10),
                 make_flow("a", "b", size=500_000, start=1200),
@@ -148,7 +161,7 @@ def test_a_probe_of_a_delivered_block_is_answered_after_its_import_has_closed():
     outage_end, round_trip = 13_000, 1800
     run = RecordedRun(
         make_run_config(
-            both_ways("a", "b", 0, 60_000, 1e6, round_trip / 2),
+            make_bidirectional_contacts("a", "b", 0, 60_000, 1e6, round_trip / 2),
             [make_flow("a", "b")],
             faults=[make_fault("a", "b", 200, outage_end), make_fault("b", "a", 0, outage_end)],
             settings=["custody_signal_delay=12 h"],
@@ -161,7 +174,7 @@ def test_a_probe_of_a_delivered_block_is_answered_after_its_import_has_closed():
 
 
 def test_segment_that_is_preempted_at_its_start_time_is_not_received():
-    contacts = both_ways("a", "b", 0, 900, 8000)
+    contacts = make_bidirectional_contacts("a", "b", 0, 900, 8000)
     bulk = make_flow("a", "b", size=9000, priority=BULK)
     run_config = make_run_config(contacts, [bulk])
     boundary = RecordedRun(run_config).select_records(schema.RECEIVE, node="b")[0].end

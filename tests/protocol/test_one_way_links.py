@@ -6,13 +6,18 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def replay_one_way(flows, loss, **options):
     contacts = [
         ("probe", "relay", 0, 9000, 2e6, 240, loss),
-        *both_ways("relay", "earth", 0, 9000, 1e8),
+        *make_bidirectional_contacts("relay", "earth", 0, 9000, 1e8),
     ]
     run = RecordedRun(make_run_config(contacts, flows, **options))
     assert audit_ledgers(run.run_config, run.ledgers).violations == []

@@ -8,7 +8,7 @@ import pytest
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import BULK, EXPEDITED
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 END_S = 60_000
 
@@ -17,7 +17,7 @@ def make_passes(hop, start, period, end, delay=1):
     return [
         contact
         for time in range(start, end, period)
-        for contact in both_ways(*hop, time, time + 120, 1e6, delay)
+        for contact in make_bidirectional_contacts(*hop, time, time + 120, 1e6, delay)
     ]
 
 
@@ -45,10 +45,10 @@ def test_expedited_file_passes_an_opposing_file_before_the_link_ends():
 @pytest.mark.xfail(strict=True, reason="the deadlock is detected too late for the link")
 def test_evictions_deliver_one_of_two_opposing_files_before_the_link_ends():
     contacts = [
-        *both_ways("a", "r", 100, END_S, 1e6, 30),
+        *make_bidirectional_contacts("a", "r", 100, END_S, 1e6, 30),
         *make_passes(("r", "s"), 616, 1200, 59_800, delay=300),
-        *both_ways("s", "t", 100, 29_670, 1e6, 30),
-        *both_ways("t", "b", 100, 23_927, 1e6, 300),
+        *make_bidirectional_contacts("s", "t", 100, 29_670, 1e6, 30),
+        *make_bidirectional_contacts("t", "b", 100, 23_927, 1e6, 300),
         *make_passes(("s", "y"), 177, 400, 59_800),
     ]
     flows = [
@@ -62,10 +62,10 @@ def test_evictions_deliver_one_of_two_opposing_files_before_the_link_ends():
 @pytest.mark.xfail(strict=True, reason="without quotas, the file fills the relay")
 def test_small_flow_passes_a_relay_that_holds_an_opposing_file():
     contacts = [
-        *both_ways("a", "r", 100, 13_622, 1e6, 300),
+        *make_bidirectional_contacts("a", "r", 100, 13_622, 1e6, 300),
         *make_passes(("r", "b"), 631, 1200, 3100),
         *make_passes(("b", "y"), 1075, 1200, 59_800),
-        *both_ways("a", "z", 100, 14_513, 1e6, 1),
+        *make_bidirectional_contacts("a", "z", 100, 14_513, 1e6, 1),
     ]
     flows = [
         make_flow("a", "b", size=74_743, priority=BULK),
@@ -77,7 +77,9 @@ def test_small_flow_passes_a_relay_that_holds_an_opposing_file():
 
 def test_opposing_files_pass_two_small_relays_on_continuous_links():
     contacts = [
-        contact for hop in ("ar", "rs", "sb") for contact in both_ways(*hop, 100, END_S, 50_000)
+        contact
+        for hop in ("ar", "rs", "sb")
+        for contact in make_bidirectional_contacts(*hop, 100, END_S, 50_000)
     ]
     flows = [
         make_flow("a", "b", size=42_741, start=10),
@@ -91,7 +93,9 @@ def test_opposing_files_pass_two_small_relays_on_continuous_links():
     strict=True, raises=AssertionError, reason="journal/bugs/continuous-link-eviction-livelock.md"
 )
 def test_file_passes_the_fragment_that_a_full_source_cannot_store():
-    contacts = both_ways("a", "r", 100, END_S, 50_000) + both_ways("r", "b", 100, END_S, 50_000)
+    contacts = make_bidirectional_contacts(
+        "a", "r", 100, END_S, 50_000
+    ) + make_bidirectional_contacts("r", "b", 100, END_S, 50_000)
     flows = [
         make_flow("a", "b", size=42_057, start=10, priority=BULK),
         make_flow("b", "a", size=5000, start=5),

@@ -10,11 +10,11 @@ from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
 from lighttime.plan.model import Policy
 from tests.protocol.test_stalls import DAY_S, get_last_delivery_time, replay_audited
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 def test_normal_data_uses_the_link_beside_an_expedited_block():
-    contacts = both_ways("a", "b", 0, 1000, 256_000, 5, 0, "x")
+    contacts = make_bidirectional_contacts("a", "b", 0, 1000, 256_000, 5, 0, "x")
     contacts.append(("a", "b", 0, 1000, 256_000, 5, 0, "ka"))
     flows = [
         make_flow("a", "b", count=50, size=500_000, interval=18, priority=priority)
@@ -26,8 +26,8 @@ def test_normal_data_uses_the_link_beside_an_expedited_block():
 @pytest.mark.parametrize("algorithm", ["cgr", "balanced"])
 def test_bulk_waits_for_a_preempted_expedited_block_that_its_link_cannot_deliver(algorithm):
     """Control segments preempt the block on "near". It would expire within the delay of "far"."""
-    contacts = both_ways("a", "b", 0, 5000, 64_000, 0.15, 0.05, "near")
-    contacts += both_ways("a", "b", 0, 5000, 1e8, 1200, 0, "far")
+    contacts = make_bidirectional_contacts("a", "b", 0, 5000, 64_000, 0.15, 0.05, "near")
+    contacts += make_bidirectional_contacts("a", "b", 0, 5000, 1e8, 1200, 0, "far")
     flows = [
         make_flow("a", "b", size=600_000, lifetime=300, priority=EXPEDITED),
         make_flow("a", "b", count=50, size=1000, interval=5, start=1, priority=BULK),
@@ -39,7 +39,7 @@ def test_bulk_waits_for_a_preempted_expedited_block_that_its_link_cannot_deliver
 
 @pytest.mark.parametrize("count", [5, 100])
 def test_fast_link_resumes_soon_after_its_outage(count):
-    contacts = both_ways("a", "b", 0, 4000, 2000, 1, 0, "x")
+    contacts = make_bidirectional_contacts("a", "b", 0, 4000, 2000, 1, 0, "x")
     contacts[1] = ("b", "a", 0, 4000, 64_000, 1, 0, "x")
     actual = [*contacts, *(("a", "b", *span, 2e6, 1, 0, "ka") for span in [(0, 100), (1000, 4000)])]
     contacts.append(("a", "b", 0, 4000, 2e6, 1, 0, "ka"))
@@ -50,7 +50,7 @@ def test_fast_link_resumes_soon_after_its_outage(count):
 
 @pytest.mark.parametrize("priority", [BULK, NORMAL, EXPEDITED])
 def test_failed_link_takes_no_bundle_from_a_working_one(priority):
-    actual = both_ways("a", "b", 0, DAY_S, 32_000, 600, 0, "s")
+    actual = make_bidirectional_contacts("a", "b", 0, DAY_S, 32_000, 600, 0, "s")
     contacts = [*actual, ("a", "b", 0, DAY_S, 2e6, 600, 0, "x")]
     timing = {"count": 20, "interval": 1800, "lifetime": 1500}
     flow = make_flow("a", "b", size=20_000, priority=priority, **timing)
@@ -58,7 +58,7 @@ def test_failed_link_takes_no_bundle_from_a_working_one(priority):
 
 
 def test_idle_link_is_known_to_work_before_the_next_bundle():
-    contacts = both_ways("a", "b", 0, DAY_S, 8000, 240, 0, "s")
+    contacts = make_bidirectional_contacts("a", "b", 0, DAY_S, 8000, 240, 0, "s")
     actual = [*contacts, ("a", "b", 3000, DAY_S, 2e6, 240, 0, "x")]
     contacts.append(("a", "b", 0, DAY_S, 2e6, 240, 0, "x"))
     flows = [make_flow("a", "b"), make_flow("a", "b", size=1_000_000, start=9000, lifetime=600)]
@@ -78,7 +78,7 @@ def test_idle_link_is_known_to_work_before_the_next_bundle():
 def test_bundle_takes_the_link_with_the_earliest_arrival(
     fast_type, slow_delay, fast_link, size, lifetime
 ):
-    contacts = both_ways("a", "b", 0, 9000, 64_000, slow_delay, 0, "m")
+    contacts = make_bidirectional_contacts("a", "b", 0, 9000, 64_000, slow_delay, 0, "m")
     contacts.append(("a", "b", 0, 9000, *fast_link, fast_type))
     flow = make_flow("a", "b", count=20, size=size, interval=300, lifetime=lifetime)
     assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) == 20
@@ -104,7 +104,7 @@ def test_failed_link_resumes_without_a_return_contact():
 
 
 def test_normal_bundle_waits_for_the_link_with_the_earliest_arrival():
-    contacts = both_ways("a", "b", 0, 4000, 2e6, 1, 0, "s")
+    contacts = make_bidirectional_contacts("a", "b", 0, 4000, 2e6, 1, 0, "s")
     contacts.append(("a", "b", 0, 4000, 256_000, 400, 0, "ka"))
     options = {"count": 10, "size": 1_000_000, "interval": 300}
     flows = [
@@ -115,7 +115,7 @@ def test_normal_bundle_waits_for_the_link_with_the_earliest_arrival():
 
 
 def test_normal_bundle_without_time_for_a_repair_waits_for_the_lossless_link():
-    contacts = both_ways("a", "b", 0, 4000, 2e6, 120, 0, "s")
+    contacts = make_bidirectional_contacts("a", "b", 0, 4000, 2e6, 120, 0, "s")
     contacts.append(("a", "b", 0, 4000, 256_000, 120, 0.05, "ka"))
     options = {"count": 10, "size": 1_000_000, "interval": 300}
     flows = [
@@ -126,7 +126,7 @@ def test_normal_bundle_without_time_for_a_repair_waits_for_the_lossless_link():
 
 
 def test_fragments_wait_for_the_link_that_can_complete_their_submission():
-    contacts = both_ways("a", "b", 0, 4000, 2e6, 120, 0, "s")
+    contacts = make_bidirectional_contacts("a", "b", 0, 4000, 2e6, 120, 0, "s")
     contacts.append(("a", "b", 0, 4000, 256_000, 120, 0.01, "ka"))
     contacts.append(("a", "b", 13, 373, 2000, 20, 0, "x"))  # this pass limits the fragment size
     options = {"count": 5, "size": 1_000_000, "interval": 600}
@@ -167,7 +167,7 @@ def test_lossy_link_is_avoided_while_no_return_contact_permits_a_repair():
 
 
 def test_repair_waits_for_the_link_that_acknowledges_its_report():
-    contacts = both_ways("a", "b", 0, 4000, 2e6, 1, 0.02, "x")
+    contacts = make_bidirectional_contacts("a", "b", 0, 4000, 2e6, 1, 0.02, "x")
     contacts[1] = ("b", "a", 0, 4000, 2e6, 1, 0, "x")
     contacts.append(("a", "b", 0, 4000, 64_000, 700, 0, "ka"))
     run = replay_audited(contacts, [make_flow("a", "b", count=5, size=200_000, interval=300)])
@@ -185,7 +185,7 @@ def test_backlog_of_a_lossless_link_does_not_idle_a_lossy_one():
 
 
 def test_early_fixed_timeout_is_no_link_failure():
-    contacts = both_ways("a", "b", 0, 4000, 2e6, 700, 0, "x")
+    contacts = make_bidirectional_contacts("a", "b", 0, 4000, 2e6, 700, 0, "x")
     contacts.append(("a", "b", 0, 4000, 2000, 1, 0, "ka"))
     flow = make_flow("a", "b", count=20, size=200_000, interval=100, lifetime=720)
     run = replay_audited(contacts, [flow], settings=["timers.policy=fixed"])
@@ -208,7 +208,7 @@ def test_link_choice_leaves_time_for_later_hops(loss, size, lifetime):
     contacts = [
         ("a", "b", 0, 2000, 256_000, 1, loss, "ka"),
         ("a", "b", 0, 2000, 64_000, 120, 0, "x"),
-        *both_ways("b", "c", 0, 2000, 4e6, 60, 0, "x"),
+        *make_bidirectional_contacts("b", "c", 0, 2000, 4e6, 60, 0, "x"),
     ]
     flow = make_flow("a", "c", count=20, size=size, interval=50, lifetime=lifetime)
     assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) >= 17
@@ -253,7 +253,7 @@ def test_small_risk_of_expiry_does_not_make_bulk_wait_for_a_slow_link(loss, slow
 
 
 def test_small_risk_of_expiry_does_not_displace_a_flow_from_its_only_link():
-    contacts = both_ways("a", "b", 0, 1500, 2000, 60, 0, "ka")
+    contacts = make_bidirectional_contacts("a", "b", 0, 1500, 2000, 60, 0, "ka")
     contacts.append(("a", "b", 0, 1500, 2000, 60, 0.01, "x"))
     timing = {"count": 120, "interval": 10}
     flows = [
@@ -265,7 +265,7 @@ def test_small_risk_of_expiry_does_not_displace_a_flow_from_its_only_link():
 
 @LOSES_DATA
 def test_expected_repair_delay_does_not_make_bulk_wait_for_slow_links():
-    contacts = both_ways("a", "b", 0, 5000, 2000, 600, 0, "x")
+    contacts = make_bidirectional_contacts("a", "b", 0, 5000, 2000, 600, 0, "x")
     contacts += [("a", "b", 0, 5000, 2000, 600, 0, "s"), ("a", "b", 0, 5000, 8000, 600, 0.01, "ka")]
     options = {"count": 120, "size": 14_583, "interval": 33.333}
     flows = [
@@ -276,7 +276,7 @@ def test_expected_repair_delay_does_not_make_bulk_wait_for_slow_links():
 
 
 def test_risk_of_expiry_counts_the_higher_loss_of_large_segments():
-    contacts = both_ways("a", "b", 0, 20_000, 256_000, 240, 0, "x")
+    contacts = make_bidirectional_contacts("a", "b", 0, 20_000, 256_000, 240, 0, "x")
     contacts.append(("a", "b", 0, 20_000, 2e6, 240, 0.002, "ka"))
     # The interval exceeds the round trip, so that no acknowledgement preempts a block.
     flow = make_flow("a", "b", count=30, size=250_000, interval=600, lifetime=300)
@@ -285,7 +285,7 @@ def test_risk_of_expiry_counts_the_higher_loss_of_large_segments():
 
 
 def test_slow_link_does_not_take_a_block_that_the_fast_one_is_aggregating():
-    contacts = both_ways("a", "b", 0, 14_000, 300, 240, 0, "x")
+    contacts = make_bidirectional_contacts("a", "b", 0, 14_000, 300, 240, 0, "x")
     contacts.append(("a", "b", 0, 14_000, 2e6, 240, 0, "ka"))
     flow = make_flow("a", "b", count=10, size=64_000, interval=1000, lifetime=1500)
     run = replay_audited(contacts, [flow], settings=["ltp.segment_size=65000"])

@@ -4,7 +4,7 @@ import pytest
 
 from lighttime.ledger import schema
 from tests.protocol.test_stalls import replay_audited
-from tests.support.scenarios import both_ways, make_fault, make_flow
+from tests.support.scenarios import make_bidirectional_contacts, make_fault, make_flow
 
 
 def count_deliveries(contacts, flow, planner, **options):
@@ -14,11 +14,11 @@ def count_deliveries(contacts, flow, planner, **options):
 
 def test_late_quota_does_not_divert_the_backlog_from_a_timely_one():
     contacts = [
-        *both_ways("source", "slow", 5400, 6000, 256_000),
-        *both_ways("source", "fast", 7300, 7600),
-        *both_ways("slow", "earth", 8480, 9080, 32_000, 60),
-        *both_ways("slow", "earth", 12_480, 12_780, 32_000, 60),
-        *both_ways("fast", "earth", 8100, 8700, 128_000, 600),
+        *make_bidirectional_contacts("source", "slow", 5400, 6000, 256_000),
+        *make_bidirectional_contacts("source", "fast", 7300, 7600),
+        *make_bidirectional_contacts("slow", "earth", 8480, 9080, 32_000, 60),
+        *make_bidirectional_contacts("slow", "earth", 12_480, 12_780, 32_000, 60),
+        *make_bidirectional_contacts("fast", "earth", 8100, 8700, 128_000, 600),
     ]
     flow = make_flow("source", "earth", count=150, size=200_000, interval=40, lifetime=7000)
     default_count, unplanned_count = (
@@ -30,13 +30,13 @@ def test_late_quota_does_not_divert_the_backlog_from_a_timely_one():
 
 def test_default_planner_tolerates_lost_passes_as_well_as_quotas():
     contacts = [
-        *both_ways("source", "large", 2400, 3000, 256_000),
-        *both_ways("large", "earth", 4500, 5100, 32_000),
+        *make_bidirectional_contacts("source", "large", 2400, 3000, 256_000),
+        *make_bidirectional_contacts("large", "earth", 4500, 5100, 32_000),
     ]
     for start in (3300, 6300, 9300):
-        contacts += both_ways("source", "small", start, start + 300)
+        contacts += make_bidirectional_contacts("source", "small", start, start + 300)
     for start in (4100, 8100, 12_100):
-        contacts += both_ways("small", "earth", start, start + 300, 128_000)
+        contacts += make_bidirectional_contacts("small", "earth", start, start + 300, 128_000)
     flow = make_flow("source", "earth", count=60, size=10_000, interval=5)
     options = {
         "faults": [make_fault("source", "small", 6300, 9600)],
@@ -51,4 +51,9 @@ def test_default_planner_tolerates_lost_passes_as_well_as_quotas():
 @pytest.mark.parametrize("planner", ["none", "auto"])
 def test_flow_that_just_fits_its_link_is_delivered(planner):
     flow = make_flow("source", "earth", count=10, size=1_000_000, interval=80, lifetime=300)
-    assert count_deliveries(both_ways("source", "earth", 0, 2000, 80_000), flow, planner) == 10
+    assert (
+        count_deliveries(
+            make_bidirectional_contacts("source", "earth", 0, 2000, 80_000), flow, planner
+        )
+        == 10
+    )

@@ -15,7 +15,12 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import load_settings
 from lighttime.protocol.routing.interface import Decision
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "plugin"
 
@@ -42,7 +47,11 @@ def install_example(tmp_path, monkeypatch):
 def test_only_the_fewest_hops_router_waits_for_the_direct_contact(algorithm, expected_hops):
     run = RecordedRun(
         make_run_config(
-            [*both_ways("a", "b", 0, 99), *both_ways("b", "c", 0, 99), ("a", "c", 5000, 5100)],
+            [
+                *make_bidirectional_contacts("a", "b", 0, 99),
+                *make_bidirectional_contacts("b", "c", 0, 99),
+                ("a", "c", 5000, 5100),
+            ],
             [make_flow("a", "c")],
             settings=[f"routing.algorithm={algorithm}"],
         )
@@ -61,7 +70,7 @@ def test_decision_that_would_be_routed_for_ever_is_an_error(monkeypatch, count, 
     )
     settings = ["routing.algorithm=fewest-hops"]
     run_config = make_run_config(
-        both_ways("a", "b", 0, 99), [make_flow("a", "b")], settings=settings
+        make_bidirectional_contacts("a", "b", 0, 99), [make_flow("a", "b")], settings=settings
     )
     with pytest.raises(ValueError, match=rf"Router\.route returned a Decision with count {count}"):
         RecordedRun(run_config)
@@ -70,7 +79,7 @@ def test_decision_that_would_be_routed_for_ever_is_an_error(monkeypatch, count, 
 def test_backoff_policy_doubles_the_checkpoint_timeout():
     run = RecordedRun(
         make_run_config(
-            both_ways("a", "b", 0, 2000),
+            make_bidirectional_contacts("a", "b", 0, 2000),
             [make_flow("a", "b")],
             faults=[make_fault("a", "b", 0, 300)],
             settings=["timers.policy=backoff", "timers.round_trip=6 s"],
@@ -84,7 +93,7 @@ def test_backoff_policy_doubles_the_checkpoint_timeout():
 def test_spin_loss_model_loses_the_start_of_each_revolution():
     run = RecordedRun(
         make_run_config(
-            both_ways("a", "b", 0, 2000, 1e6, 1, 0.25),
+            make_bidirectional_contacts("a", "b", 0, 2000, 1e6, 1, 0.25),
             [make_flow("a", "b", count=12, start=0.5, priority=2)],
             settings=["loss_model=spin"],
         )
@@ -97,7 +106,9 @@ def test_spin_loss_model_loses_the_start_of_each_revolution():
 
 def test_shards_load_the_plugins():
     settings = ["routing.algorithm=fewest-hops", "timers.policy=backoff", "loss_model=spin"]
-    contacts = both_ways("a", "b", 0, 2000, 1e6, 1, 0.25) + both_ways("b", "c", 0, 2000)
+    contacts = make_bidirectional_contacts(
+        "a", "b", 0, 2000, 1e6, 1, 0.25
+    ) + make_bidirectional_contacts("b", "c", 0, 2000)
     run_config = make_run_config(contacts, [make_flow("a", "c", count=12)], settings=settings)
     with open_driver(run_config, 2) as driver:
         driver.run_until(run_config.plan.end)

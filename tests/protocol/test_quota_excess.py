@@ -2,9 +2,9 @@
 
 from tests.protocol.test_incomplete_products import sum_delivered_bytes
 from tests.protocol.test_stalls import replay_audited
-from tests.support.scenarios import both_ways, make_flow
+from tests.support.scenarios import make_bidirectional_contacts, make_flow
 
-# The nodes, the starts of the passes, their duration, and the other arguments of `both_ways`.
+# The nodes, the starts of the passes, their duration, the rate and the light time.
 LINKS = [
     ("r1", "earth", (698, 6107, 10936, 16430, 21935, 28296, 33274, 39721), 3600, 1e5, 900),
     ("r1", "earth", (5120, 15034, 31350, 39777), 1200, 2e5, 1350, 0, "ka"),
@@ -18,7 +18,9 @@ def test_excess_over_a_quota_loses_no_product_of_a_feasible_plan():
     contacts = []
     for sender, receiver, starts, duration, *arguments in LINKS:
         for start in starts:
-            contacts += both_ways(sender, receiver, start, start + duration, *arguments)
+            contacts += make_bidirectional_contacts(
+                sender, receiver, start, start + duration, *arguments
+            )
     relay_options = {"start": 3536, "interval": 2115, "lifetime": 10_800, "deadline": 9000}
     rover_options = {"start": 1683, "interval": 1524, "lifetime": 28_800}
     flows = [

@@ -24,7 +24,7 @@ from lighttime.protocol.custody.record_index import RecordIndex
 from lighttime.protocol.custody.records import WORD_SIZE, Location, RecordWriter
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.link_policy import LinkPolicy
-from tests.support.scenarios import both_ways, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 
 WIDTH_BOUNDARIES = [0, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32, NEVER]
 INTEGER_FIELDS = list(PACKED_FIELDS.names)
@@ -182,20 +182,22 @@ def test_extent_of_an_unexpanded_bundle_is_claimed_once_and_outlasts_other_refer
         writer.write_location(Location(header.stream, 0, first, 1, 100, 500, 500, 200))
     state = DurableState([take_commit(writer)])
     rows = np.arange(1)
-    claims = []
+    extents = []
     index = PayloadIndex(
-        SimpleNamespace(claim_extent=lambda *extent: claims.append(extent)), writer
+        SimpleNamespace(retain_extent=lambda *extent: extents.append(extent)), writer
     )
-    backlog = BacklogTable(DurableState([]), make_run_config(both_ways("a", "b", 0, 1)).plan, 0, 0)
+    backlog = BacklogTable(
+        DurableState([]), make_run_config(make_bidirectional_contacts("a", "b", 0, 1)).plan, 0, 0
+    )
     backlog.index, backlog.rows, backlog.other_holds = state.index, rows, state.list_holds()
     index.recover_locations(state.locations, backlog)
     if is_spooled:
-        index.claim_extent(500, 200)
+        index.retain_extent(500, 200)
         index.pin_extent(500)
         index.unpin_extent(500, 200)
     else:
         index.remove_locations(flow_header, 1, 1)
-    assert (claims, index.retired_extents) == ([(500, 200)], [])
+    assert (extents, index.retired_extents) == ([(500, 200)], [])
     index.restore_location(*state.index.decode_locations(rows))
     index.remove_locations(client_header, 0, 1)
     assert index.retired_extents == [(500, 200)]

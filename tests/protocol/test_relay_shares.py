@@ -5,7 +5,7 @@ import pytest
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED
 from tests.protocol.test_stalls import replay_audited
-from tests.support.scenarios import both_ways, make_flow
+from tests.support.scenarios import make_bidirectional_contacts, make_flow
 
 
 @pytest.mark.parametrize(("start", "interval"), [(700, 0.01), (3000, 30), (700, 30)])
@@ -13,12 +13,12 @@ from tests.support.scenarios import both_ways, make_flow
 def test_second_relay_is_filled_if_the_first_is_full(start, interval, loss):
     """The relays "b" and "c" can store 5 and 38 submissions."""
     contacts = [
-        *both_ways("a", "b", 0, 600, 64_000, 1, loss),
-        *both_ways("a", "b", 3000, 3600, 64_000, 1),
-        *both_ways("a", "c", 0, 150, 64_000, 1),
-        *both_ways("a", "c", start, start + 600, 64_000, 1),
-        *both_ways("b", "e", 4000, 4600, 256_000, 1),
-        *both_ways("c", "e", 6000, 6600, 256_000, 1),
+        *make_bidirectional_contacts("a", "b", 0, 600, 64_000, 1, loss),
+        *make_bidirectional_contacts("a", "b", 3000, 3600, 64_000, 1),
+        *make_bidirectional_contacts("a", "c", 0, 150, 64_000, 1),
+        *make_bidirectional_contacts("a", "c", start, start + 600, 64_000, 1),
+        *make_bidirectional_contacts("b", "e", 4000, 4600, 256_000, 1),
+        *make_bidirectional_contacts("c", "e", 6000, 6600, 256_000, 1),
     ]
     flows = [make_flow("a", "e", count=100, size=50_000, interval=interval)]
     run = replay_audited(contacts, flows, storage={"b": 300_000, "c": 2_000_000})
@@ -36,7 +36,7 @@ def test_partial_blocks_of_a_lossy_source_leave_a_relay_to_another_source():
             contacts.append((relay, source, return_start, return_start + 600, 8000, delay))
     for relay, starts in (("b", (13_500, 20_700, 27_900)), ("c", (13_500, 27_900))):
         for start in starts:
-            contacts += both_ways(relay, "e", start, start + 600, 256_000, 60)
+            contacts += make_bidirectional_contacts(relay, "e", start, start + 600, 256_000, 60)
     urgent = {"priority": EXPEDITED, "lifetime": 21_600}
     flows = [
         make_flow("a", "e", count=20, size=200_000, interval=0.01),
@@ -60,7 +60,7 @@ def test_quotas_of_one_overloaded_source_do_not_lower_delivery():
         contact
         for nodes, starts, duration, rate, delay in hops
         for start in starts
-        for contact in both_ways(*nodes, start, start + duration, rate, delay)
+        for contact in make_bidirectional_contacts(*nodes, start, start + duration, rate, delay)
     ]
     flows = [make_flow("a", "b", count=156, size=50_000, interval=51.3)]
     run = replay_audited(contacts, flows, storage={"b": 200_000, "r": 2_000_000})

@@ -6,7 +6,12 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, NORMAL, SECOND
 from lighttime.protocol.routing.search import RouteSearch
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 EVENT_START, EVENT_END = 900 * SECOND, 2500 * SECOND
 # In each case, the first pass carries a few bundles at most, and "other" takes the backlog later.
@@ -24,10 +29,10 @@ def measure_event(monkeypatch, case, bundle_count):
     """Return the source's routing records and all searches during the first pass."""
     flows, faults = CASES[case]
     contacts = [
-        *both_ways("a", "relay", 1000, 1600, 8000),
-        *both_ways("relay", "b", 2600, 2900),
-        *both_ways("a", "other", 3000, 4000, 1e8),
-        *both_ways("other", "b", 5000, 6000, 1e8),
+        *make_bidirectional_contacts("a", "relay", 1000, 1600, 8000),
+        *make_bidirectional_contacts("relay", "b", 2600, 2900),
+        *make_bidirectional_contacts("a", "other", 3000, 4000, 1e8),
+        *make_bidirectional_contacts("other", "b", 5000, 6000, 1e8),
     ]
     # Different sizes keep the bundles from forming ranges.
     submissions = [(index / 10, 20_000 + index % 7) for index in range(bundle_count)]

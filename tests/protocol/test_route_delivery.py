@@ -12,13 +12,18 @@ from lighttime.plan.fragments import choose_fragment_size, compute_charge, get_e
 from lighttime.plan.model import Policy
 from lighttime.scenario.resolve import build_run_config
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 from verification.feasible_plans import check_seed
 
 SHORT_PASSES = [
     contact
     for start in range(60, 6000, 600)
-    for contact in both_ways("a", "b", start, start + 60, 9600)
+    for contact in make_bidirectional_contacts("a", "b", start, start + 60, 9600)
 ]
 
 
@@ -33,7 +38,11 @@ def assert_full_delivery(scenario):
 
 
 def make_chain(nodes, *values):
-    return [contact for ends in itertools.pairwise(nodes) for contact in both_ways(*ends, *values)]
+    return [
+        contact
+        for ends in itertools.pairwise(nodes)
+        for contact in make_bidirectional_contacts(*ends, *values)
+    ]
 
 
 def test_submission_larger_than_a_pass():
@@ -78,13 +87,20 @@ def test_aggregation_does_not_miss_the_last_contact():
 
 
 def test_dispatch_does_not_miss_a_later_hop():
-    contacts = [*both_ways("a", "b", 0, 9000, 1e8, 0), *both_ways("b", "c", 0, 325)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 9000, 1e8, 0),
+        *make_bidirectional_contacts("b", "c", 0, 325),
+    ]
     assert_full_delivery(make_scenario(contacts, [make_flow("a", "c", start=301)]))
 
 
 def test_short_lived_backlog_displaces_a_long_lived_one_to_a_later_path():
     hops = [("ab", 0), ("bd", 200), ("ac", 400), ("cd", 2000)]
-    contacts = [contact for ends, start in hops for contact in both_ways(*ends, start, start + 100)]
+    contacts = [
+        contact
+        for ends, start in hops
+        for contact in make_bidirectional_contacts(*ends, start, start + 100)
+    ]
     backlog = {"count": 100, "size": 100_000, "interval": 0.001}
     flows = [make_flow("a", "d", **backlog), make_flow("a", "d", start=1, lifetime=400, **backlog)]
     assert_full_delivery(make_scenario(contacts, flows))
@@ -107,7 +123,7 @@ def test_bundle_leaves_a_station_whose_passes_fail(period, lifetime):
     for start in range(100, 25_000, period):
         relay = f"relay{start}"
         contacts += make_chain(["failed", relay, "b"], start, start + 100)
-        contacts += both_ways("working", "b", start + 400, start + 500)
+        contacts += make_bidirectional_contacts("working", "b", start + 400, start + 500)
         faults.append(make_fault("failed", relay, announced=True))
     assert_full_delivery(
         make_scenario(contacts, [make_flow("a", "b", lifetime=lifetime)], faults=faults)
@@ -125,11 +141,16 @@ def test_urgent_bundle_passes_a_backlog_after_bundles_of_other_lifetimes():
         make_flow("a", "b", start=start, size=size, lifetime=lifetime)
         for start, size, lifetime in submissions
     ]
-    assert_full_delivery(make_scenario(both_ways("a", "b", 0, 20_000, 32_000, 0.01), flows))
+    assert_full_delivery(
+        make_scenario(make_bidirectional_contacts("a", "b", 0, 20_000, 32_000, 0.01), flows)
+    )
 
 
 def test_bundle_with_one_onward_pass_precedes_an_earlier_expiry():
-    contacts = [*both_ways("a", "b", 500, 2500, 32_000, 0.01), *both_ways("b", "c", 500, 590)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 500, 2500, 32_000, 0.01),
+        *make_bidirectional_contacts("b", "c", 500, 590),
+    ]
     flows = [
         make_flow("a", "c", lifetime=15_000),
         make_flow("a", "b", start=460, size=900_000, lifetime=6000),
@@ -151,7 +172,7 @@ def test_fragments_do_not_meet_again_at_a_thin_contact():
         ("late", "wide", 3100, 3600, 1e7),
         ("wide", "sink", 8000, 8400, 1e7),
     ]
-    contacts = [contact for hop in hops for contact in both_ways(*hop)]
+    contacts = [contact for hop in hops for contact in make_bidirectional_contacts(*hop)]
     flows = [make_flow("source", "sink", size=4_300_000, lifetime=15_000)]
     assert_full_delivery(make_scenario(contacts, flows, end=20_000))
 
@@ -165,7 +186,7 @@ def test_lossy_hop_without_a_repair_is_avoided_although_a_later_hop_has_a_fallba
         ("c", "d", 9000, 11_000, 32_000, 0.01),
         ("a", "d", 4000, 5000, 2e6, 0.01),
     ]
-    contacts = [contact for hop in hops for contact in both_ways(*hop)]
+    contacts = [contact for hop in hops for contact in make_bidirectional_contacts(*hop)]
     flows = [make_flow("a", "d", size=1_000_000, lifetime=16_000)]
     run = assert_full_delivery(make_scenario(contacts, flows, end=20_000, seed=seed))
     assert not run.select_records(schema.FORWARD, node="b")
@@ -174,8 +195,8 @@ def test_lossy_hop_without_a_repair_is_avoided_although_a_later_hop_has_a_fallba
 def test_urgent_bundle_passes_the_backlog_of_a_station_and_is_not_sent_back():
     contacts = []
     for station, start in (("near", 0), ("far", 0), ("late", 3000)):
-        contacts += both_ways("probe", station, start, 9000, 1e7, 1.3)
-        contacts += both_ways(station, "center", 0, 20_000, 1e5, 0.05)
+        contacts += make_bidirectional_contacts("probe", station, start, 9000, 1e7, 1.3)
+        contacts += make_bidirectional_contacts(station, "center", 0, 20_000, 1e5, 0.05)
     flows = [
         make_flow("probe", "center", count=11, size=3_000_000, interval=30, lifetime=8000),
         make_flow("probe", "center", start=500, size=140_000, lifetime=200),
@@ -190,8 +211,12 @@ def test_traffic_leaves_a_silent_relay_for_days_and_returns_afterwards():
     contacts = []
     for start in range(0, 7 * day, period):
         for relay, offset in (("best", 600), ("other", 2400)):
-            contacts += both_ways("a", relay, start + offset, start + offset + 600)
-            contacts += both_ways(relay, "b", start + offset + 900, start + offset + 1500)
+            contacts += make_bidirectional_contacts(
+                "a", relay, start + offset, start + offset + 600
+            )
+            contacts += make_bidirectional_contacts(
+                relay, "b", start + offset + 900, start + offset + 1500
+            )
     flows = [make_flow("a", "b", count=54, size=50_000, interval=period, lifetime=period)]
     run = assert_full_delivery(make_scenario(contacts, flows, crashes=[("best", day, 3 * day)]))
 
@@ -208,9 +233,12 @@ def test_traffic_leaves_a_silent_relay_for_days_and_returns_afterwards():
 @pytest.mark.parametrize("detour", ["ab", "abc"])
 def test_detour_from_a_silent_neighbor_does_not_lead_back(detour):
     """Each node of the detour has an earlier planned route through "a" and its silent link."""
-    contacts = [*both_ways("a", "sink", 0, 4000), *both_ways("a", "sink", 18_000, 19_000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "sink", 0, 4000),
+        *make_bidirectional_contacts("a", "sink", 18_000, 19_000),
+    ]
     contacts += make_chain(detour + "a" * (len(detour) > 2), 0, 19_000)
-    contacts += both_ways(detour[-1], "sink", 5000, 6000)
+    contacts += make_bidirectional_contacts(detour[-1], "sink", 5000, 6000)
     flows = [make_flow("a", "sink", count=10, interval=300)]
     faults = [make_fault("a", "sink", 0, 4000)]
     run = assert_full_delivery(make_scenario(contacts, flows, faults=faults))
@@ -222,7 +250,10 @@ def test_range_between_two_that_expire_first_keeps_its_timely_bundles():
     """After the restart, only the last 19 bundles of the long range outlive the next contact."""
     flows = [make_flow("a", "b", size=100, start=start, lifetime=1300) for start in (0, 2)]
     flows.append(make_flow("a", "b", size=100, start=1, count=90, interval=10, lifetime=1300))
-    contacts = [*both_ways("a", "b", 1020, 1100), *both_ways("a", "b", 2000, 2100)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 1020, 1100),
+        *make_bidirectional_contacts("a", "b", 2000, 2100),
+    ]
     run_config = build_run_config(make_scenario(contacts, flows, crashes=[("a", 1015, 200)]))
     summary = audit_ledgers(run_config, RecordedRun(run_config).ledgers)
     assert summary.has_passed
@@ -230,7 +261,7 @@ def test_range_between_two_that_expire_first_keeps_its_timely_bundles():
 
 
 def test_large_bundle_does_not_wait_behind_one_that_fits_a_smaller_relay():
-    contacts = [*make_chain("abd", 1000, 2000), *both_ways("a", "c", 100, 200)]
-    contacts += both_ways("c", "d", 5000, 6000)
+    contacts = [*make_chain("abd", 1000, 2000), *make_bidirectional_contacts("a", "c", 100, 200)]
+    contacts += make_bidirectional_contacts("c", "d", 5000, 6000)
     flows = [make_flow("a", "d", size=100), make_flow("a", "d", size=300_000, start=1)]
     assert_full_delivery(make_scenario(contacts, flows, storage={"b": 200_000, "d": 302_000}))

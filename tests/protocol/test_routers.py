@@ -11,7 +11,7 @@ from lighttime.protocol.routing.factory import create_router
 from lighttime.protocol.routing.interface import NeighborState, RouterContext, RouteRequest
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.protocol.routing.volume import VolumeModel
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 SOURCE, FAST, SLOW, SINK = range(4)
 # The path through "fast" carries 100 kB, and the path through "slow" 1 MB.
@@ -223,10 +223,10 @@ def test_loop_damping_holds_bulk_but_not_expedited_bundles(algorithm):
 def test_bundles_held_for_a_full_neighbor_are_rerouted_before_a_long_contact_ends(priority):
     run_config = make_run_config(
         [
-            *both_ways("source", "fast", 0, 40_000),
-            *both_ways("source", "slow", 0, 40_000),
-            *both_ways("fast", "sink", 12_000, 12_100),
-            *both_ways("slow", "sink", 20_000, 21_000),
+            *make_bidirectional_contacts("source", "fast", 0, 40_000),
+            *make_bidirectional_contacts("source", "slow", 0, 40_000),
+            *make_bidirectional_contacts("fast", "sink", 12_000, 12_100),
+            *make_bidirectional_contacts("slow", "sink", 20_000, 21_000),
         ],
         [make_flow("source", "sink", count=50, size=10_000, interval=10, priority=priority)],
         crashes=[("fast", 8000, 32_000)],

@@ -5,21 +5,21 @@ import pytest
 from lighttime.ledger import schema
 from lighttime.plan.constants import EXPEDITED, NORMAL
 from tests.protocol.test_stalls import replay_audited
-from tests.support.scenarios import both_ways, make_flow
+from tests.support.scenarios import make_bidirectional_contacts, make_flow
 
 
 @pytest.mark.parametrize("priority", [NORMAL, EXPEDITED])
 def test_overloaded_link_delivers_its_capacity(priority):
     timing = {"count": 149, "interval": 6.705, "lifetime": 150}
     flow = make_flow("a", "b", size=1_000_000, priority=priority, **timing)
-    run = replay_audited(both_ways("a", "b", 0, 2000, 1e6, 120), [flow])
+    run = replay_audited(make_bidirectional_contacts("a", "b", 0, 2000, 1e6, 120), [flow])
     assert run.sum_field(schema.DELIVER) == run.sum_field(schema.FORWARD) >= 120  # 8 s each
 
 
 @pytest.mark.parametrize(("start", "end"), [(0, 110), (1900, 2000)])
 def test_closed_faster_link_makes_no_late_bundle_timely(start, end):
     contacts = [
-        *both_ways("a", "b", 0, 2000, 1e6, 120, 0, "x"),
+        *make_bidirectional_contacts("a", "b", 0, 2000, 1e6, 120, 0, "x"),
         ("a", "b", start, end, 4e6, 120, 0, "ka"),
     ]
     flow = make_flow("a", "b", size=1_000_000, count=149, start=100, interval=6.705, lifetime=150)
@@ -45,7 +45,7 @@ def test_failed_link_carries_bundles_while_no_other_is_open():
 @pytest.mark.parametrize(("rate", "delay"), [(64_000, 20), (256_000, 30)])
 def test_slow_link_does_not_lower_the_delivery_of_a_saturated_one(rate, delay):
     contacts = [
-        *both_ways("a", "b", 0, 2000, 1e6, 20, 0, "x"),
+        *make_bidirectional_contacts("a", "b", 0, 2000, 1e6, 20, 0, "x"),
         ("a", "b", 0, 2000, rate, delay, 0, "s"),
     ]
     flows = [make_flow("a", "b", size=30_000, count=1000, interval=0.1714, lifetime=40)]
@@ -55,7 +55,7 @@ def test_slow_link_does_not_lower_the_delivery_of_a_saturated_one(rate, delay):
 
 def test_fast_link_is_used_again_after_a_pass_that_was_lost_unanswered():
     actual = [
-        *both_ways("a", "b", 0, 20_000, 2000, 600, 0, "x"),
+        *make_bidirectional_contacts("a", "b", 0, 20_000, 2000, 600, 0, "x"),
         ("a", "b", 10_000, 10_900, 2e6, 600, 0, "ka"),
     ]
     options = {"size": 1_000_000, "count": 20, "interval": 20, "lifetime": 2400}
@@ -65,7 +65,7 @@ def test_fast_link_is_used_again_after_a_pass_that_was_lost_unanswered():
 
 
 def test_fast_link_is_used_soon_after_a_long_outage():
-    others = both_ways("a", "b", 0, 27_000, 2000, 120, 0, "x")
+    others = make_bidirectional_contacts("a", "b", 0, 27_000, 2000, 120, 0, "x")
     contacts = [*others, ("a", "b", 0, 27_000, 2e6, 120, 0, "ka")]
     actual = [*others, ("a", "b", 23_000, 27_000, 2e6, 120, 0, "ka")]
     options = {"size": 1_000_000, "interval": 100, "lifetime": 720}

@@ -2,11 +2,11 @@
 
 from lighttime.ledger import schema
 from tests.protocol.test_stalls import replay_audited
-from tests.support.scenarios import both_ways, make_flow
+from tests.support.scenarios import make_bidirectional_contacts, make_flow
 
 
 def test_last_fragments_of_a_second_copy_pass_a_small_relay():
-    actual = both_ways("a", "c", 8000, 9000)
+    actual = make_bidirectional_contacts("a", "c", 8000, 9000)
     for start in range(500, 8000, 2000):
         actual += [
             ("a", "b", start, start + 75, 256_000),

@@ -3,17 +3,23 @@
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED
 from tests.protocol.test_stalls import replay_audited
-from tests.support.scenarios import both_ways, make_flow
+from tests.support.scenarios import make_bidirectional_contacts, make_flow
 
 
 def test_bundles_beyond_one_share_leave_storage_for_another_source():
-    contacts = both_ways("large_relay", "earth", 970, 1070, 4800, 600)
+    contacts = make_bidirectional_contacts("large_relay", "earth", 970, 1070, 4800, 600)
     for offset in (0, 10_000):
-        contacts += both_ways("lander", "relay", offset + 1436, offset + 1536, 4800, 0.01)
-        contacts += both_ways("rover", "relay", offset + 22, offset + 122, 64_000, 0.01)
-        contacts += both_ways("rover", "large_relay", offset + 867, offset + 967, 4800, 0.01)
+        contacts += make_bidirectional_contacts(
+            "lander", "relay", offset + 1436, offset + 1536, 4800, 0.01
+        )
+        contacts += make_bidirectional_contacts(
+            "rover", "relay", offset + 22, offset + 122, 64_000, 0.01
+        )
+        contacts += make_bidirectional_contacts(
+            "rover", "large_relay", offset + 867, offset + 967, 4800, 0.01
+        )
     for start in range(2099, 20_000, 5000):
-        contacts += both_ways("relay", "earth", start, start + 600, 10_666, 20)
+        contacts += make_bidirectional_contacts("relay", "earth", start, start + 600, 10_666, 20)
     small = {"size": 2000, "count": 30, "lifetime": 10_000, "priority": EXPEDITED}
     bulk = {"size": 20_000, "count": 30, "lifetime": 10_000, "priority": BULK}
     large = {"size": 20_000, "count": 10, "lifetime": 5000, "priority": EXPEDITED}

@@ -8,7 +8,7 @@ from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, NORMAL, SECOND
 from lighttime.replay.meter import select_records, stack_rows
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 INTERVAL_S = 7
 COUNT = 3000
@@ -30,7 +30,7 @@ def measure_trickle(contacts, settings=(), **options):
 
 
 def make_link(delay):
-    return both_ways("orbiter", "earth", 0, 60_000, 1e6, delay)
+    return make_bidirectional_contacts("orbiter", "earth", 0, 60_000, 1e6, delay)
 
 
 @pytest.mark.parametrize(("delay", "max_block_share"), [(5, 1), (1000, 0.9), (10_000, 0.4)])
@@ -51,6 +51,8 @@ def test_rate_changes_within_a_pass_add_no_blocks():
     steps = [
         contact
         for index, start in enumerate(range(0, 60_000, 100))
-        for contact in both_ways("orbiter", "earth", start, start + 100, 1e6 + index % 2 * 1e5, 5)
+        for contact in make_bidirectional_contacts(
+            "orbiter", "earth", start, start + 100, 1e6 + index % 2 * 1e5, 5
+        )
     ]
     assert measure_trickle(steps)[0] == measure_trickle(make_link(5))[0]

@@ -13,7 +13,13 @@ from lighttime.scenario.intervals import select_rows
 from lighttime.scenario.resolve import build_run_config
 from lighttime.store.memory import MemoryStore
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 
 DAY_S = 86_400
 
@@ -32,7 +38,10 @@ def get_last_delivery_time(run, stream, count):
 @pytest.mark.parametrize("lifetime", [7200, None])
 @pytest.mark.parametrize(("return_end", "priority"), [(800, NORMAL), (800, BULK), (0, BULK)])
 def test_unconfirmable_expedited_refusal_stops_no_later_traffic(return_end, priority, lifetime):
-    contacts = [("rover", "relay", 0, DAY_S, 2e6, 300), *both_ways("relay", "earth", 0, DAY_S, 2e6)]
+    contacts = [
+        ("rover", "relay", 0, DAY_S, 2e6, 300),
+        *make_bidirectional_contacts("relay", "earth", 0, DAY_S, 2e6),
+    ]
     contacts += [("relay", "rover", 0, return_end, 256_000, 300)] if return_end else []
     timing = {"interval": 0.1, "lifetime": lifetime, "priority": EXPEDITED}
     flows = [
@@ -47,7 +56,7 @@ def test_unconfirmable_expedited_refusal_stops_no_later_traffic(return_end, prio
 def test_probe_of_a_cancelled_import_is_answered():
     faults = [make_fault(*hop, 32, 18_000) for hop in (("a", "b"), ("b", "a"))]
     run = replay_audited(
-        both_ways("a", "b", 0, DAY_S, 2e6, 240),
+        make_bidirectional_contacts("a", "b", 0, DAY_S, 2e6, 240),
         [make_flow("a", "b", size=1_000_000, start=30, priority=EXPEDITED)],
         faults=faults,
         settings=["ltp.checkpoint_interval=50"],
@@ -56,7 +65,10 @@ def test_probe_of_a_cancelled_import_is_answered():
 
 
 def test_lost_pass_that_is_shorter_than_the_round_trip_takes_two_round_trips():
-    passes = [both_ways("a", "b", t, t + 600, 2e6, 1200) for t in range(600, DAY_S, 7200)]
+    passes = [
+        make_bidirectional_contacts("a", "b", t, t + 600, 2e6, 1200)
+        for t in range(600, DAY_S, 7200)
+    ]
     run = replay_audited(
         [contact for contacts in passes for contact in contacts],
         [make_flow("a", "b", count=25, size=1_000_000, interval=10)],
@@ -79,7 +91,7 @@ def fail_link(run_config, link_type):
 def test_silent_outage_of_a_parallel_link_only_delays(
     failed_type, failed_rate, interval, failed_hop
 ):
-    contacts = both_ways("a", "b", 0, DAY_S, 2e6, 240, 0, "m-band")
+    contacts = make_bidirectional_contacts("a", "b", 0, DAY_S, 2e6, 240, 0, "m-band")
     contacts.append((*failed_hop, 0, DAY_S, failed_rate, 240, 0, failed_type))
     flow = make_flow("a", "b", count=36, size=64_000, interval=interval, lifetime=7200)
     run_config = fail_link(make_run_config(contacts, [flow], payload_mode="virtual"), failed_type)
@@ -89,7 +101,7 @@ def test_silent_outage_of_a_parallel_link_only_delays(
 
 
 def test_silent_outage_of_a_lossy_parallel_link_only_delays():
-    contacts = both_ways("a", "b", 0, DAY_S, 2e6, 240, 0.01, "m-band")
+    contacts = make_bidirectional_contacts("a", "b", 0, DAY_S, 2e6, 240, 0.01, "m-band")
     contacts.append(("a", "b", 0, DAY_S, 2e7, 240, 0.01, "a-band"))
     flow = make_flow("a", "b", count=36, size=64_000, interval=600, lifetime=21_600)
     run = RecordedRun(
@@ -99,7 +111,7 @@ def test_silent_outage_of_a_lossy_parallel_link_only_delays():
 
 
 def test_parallel_link_is_used_again_after_its_outage():
-    contacts = both_ways("a", "b", 0, DAY_S, 64_000, 240, 0, "s-band")
+    contacts = make_bidirectional_contacts("a", "b", 0, DAY_S, 64_000, 240, 0, "s-band")
     contacts.append(("a", "b", 0, DAY_S, 2e6, 240, 0, "x-band"))
     actual = [*contacts[:2], ("a", "b", 3000, DAY_S, 2e6, 240, 0, "x-band")]
     flow = make_flow("a", "b", count=100, size=1_000_000, interval=60)
@@ -111,7 +123,9 @@ def test_parallel_link_is_used_again_after_its_outage():
 @pytest.mark.parametrize("rate_step", [0, 1, -1])
 def test_segment_spans_adjacent_contacts(row_duration, rate_step):
     rows = [
-        both_ways("a", "b", t, t + row_duration, 160 + rate_step * t // 100, 600 + t / 20_000)
+        make_bidirectional_contacts(
+            "a", "b", t, t + row_duration, 160 + rate_step * t // 100, 600 + t / 20_000
+        )
         for t in range(0, 2400, row_duration)
     ]
     flow = make_flow("a", "b", size=6000, priority=EXPEDITED)
@@ -120,14 +134,17 @@ def test_segment_spans_adjacent_contacts(row_duration, rate_step):
 
 
 def test_segment_waits_for_a_much_faster_adjacent_contact():
-    contacts = [*both_ways("a", "b", 0, 10, 160), *both_ways("a", "b", 10, 900, 2e6)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 10, 160),
+        *make_bidirectional_contacts("a", "b", 10, 900, 2e6),
+    ]
     run = replay_audited(contacts, [make_flow("a", "b", size=6000, priority=EXPEDITED)])
     assert get_last_delivery_time(run, 0, 1) < 13 * SECOND
 
 
 def test_frames_on_the_slower_parallel_link_follow_blocks_and_not_segments():
     contacts = [("a", "b", 0, 100, 1e10, 2, 0, "backup")]
-    contacts += both_ways("a", "b", 0, 100, 1e10, 0.05, 0, "fiber")
+    contacts += make_bidirectional_contacts("a", "b", 0, 100, 1e10, 0.05, 0, "fiber")
     run = replay_audited(contacts, [make_flow("a", "b", size=80_000_000)])
     segment_count = run.sum_field(schema.TRANSMIT, "segment_count", node="a")
     assert run.sum_field(schema.DELIVER) == 1
@@ -135,7 +152,10 @@ def test_frames_on_the_slower_parallel_link_follow_blocks_and_not_segments():
 
 
 def make_hourly_passes(rate):
-    passes = [both_ways("a", "b", t, t + 600, rate, 0.01) for t in range(1800, DAY_S, 3600)]
+    passes = [
+        make_bidirectional_contacts("a", "b", t, t + 600, rate, 0.01)
+        for t in range(1800, DAY_S, 3600)
+    ]
     return [contact for contacts in passes for contact in contacts]
 
 
@@ -162,7 +182,9 @@ def test_replay_of_check_does_not_foresee_a_plan_update():
 
 
 def test_death_before_the_first_commit_excuses_the_lost_frames():
-    run_config = make_run_config(both_ways("a", "b", 0, 900), [make_flow("a", "b")])
+    run_config = make_run_config(
+        make_bidirectional_contacts("a", "b", 0, 900), [make_flow("a", "b")]
+    )
     simulation = Simulation(run_config, [MemoryStore(), MemoryStore()])
     simulation.run_until(SECOND)
     simulation.restart_node(1)

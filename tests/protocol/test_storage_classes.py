@@ -13,7 +13,7 @@ from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.custody.custodian import MAX_CACHED_HOLDING_COUNT
 from lighttime.protocol.custody.division import share_fairly
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from verification.simulated_clients import store_submission
 
 
@@ -37,7 +37,7 @@ def test_opposing_backlogs_move_as_fast_as_with_a_static_split(has_forecast):
         contact
         for index, hop in enumerate(pairwise("arstb"))
         for start in range(100 + index % 2 * 500, 12_000, 1000)
-        for contact in both_ways(*hop, start, start + 400, 1e6, 0.1)
+        for contact in make_bidirectional_contacts(*hop, start, start + 400, 1e6, 0.1)
     ]
     backlog = {"count": 400, "size": 9744, "interval": 0.1, "priority": BULK}
     flows = [make_flow("a", "b", **backlog), make_flow("b", "a", **backlog)]
@@ -54,9 +54,9 @@ def test_blocked_class_does_not_borrow_the_storage_that_another_class_cycles_thr
         contact
         for index, hop in enumerate(hops)
         for start in range(100 + 200 * index, 5000, 1000)
-        for contact in both_ways(*hop, start, start + 100, 1e6, 0.1)
+        for contact in make_bidirectional_contacts(*hop, start, start + 100, 1e6, 0.1)
     ]
-    contacts += both_ways("small", "d", 6000, 6100)
+    contacts += make_bidirectional_contacts("small", "d", 6000, 6100)
     backlog = {"count": 200, "size": 9744, "interval": 0.01, "priority": BULK}
     flows = [make_flow("a", "d", **backlog), make_flow("b", "c", **backlog)]
     storage = {"relay": 1_000_000, "small": 100_000}
@@ -70,10 +70,10 @@ def test_blocked_class_does_not_borrow_the_storage_that_another_class_cycles_thr
 @pytest.mark.parametrize("priority", [BULK, NORMAL])
 def test_backlog_leaves_storage_for_short_lived_data_from_a_later_neighbor(priority):
     contacts = [
-        *both_ways("a", "relay", 100, 300),
-        *both_ways("b", "relay", 400, 450),
-        *both_ways("relay", "sink", 600, 20_000),
-        *both_ways("a", "relay", 1000, 20_000),
+        *make_bidirectional_contacts("a", "relay", 100, 300),
+        *make_bidirectional_contacts("b", "relay", 400, 450),
+        *make_bidirectional_contacts("relay", "sink", 600, 20_000),
+        *make_bidirectional_contacts("a", "relay", 1000, 20_000),
     ]
     flows = [
         make_flow("a", "sink", count=300, size=10_000, interval=0.1, priority=BULK),
@@ -85,9 +85,9 @@ def test_backlog_leaves_storage_for_short_lived_data_from_a_later_neighbor(prior
 @pytest.mark.parametrize("bulk_source", ["rover", "other"])
 def test_unforecast_expedited_bundle_gets_the_storage_that_a_full_relay_frees(bulk_source):
     contacts = [
-        *both_ways("rover", "relay", 0, 3000, 256_000),
-        *both_ways("other", "relay", 0, 3000, 256_000),
-        *both_ways("relay", "earth", 0, 3000, 64_000),
+        *make_bidirectional_contacts("rover", "relay", 0, 3000, 256_000),
+        *make_bidirectional_contacts("other", "relay", 0, 3000, 256_000),
+        *make_bidirectional_contacts("relay", "earth", 0, 3000, 64_000),
     ]
     flows = [
         make_flow(bulk_source, "earth", count=500, size=20_000, priority=BULK),
@@ -107,8 +107,8 @@ def test_unforecast_expedited_bundle_gets_the_storage_that_a_full_relay_frees(bu
 def test_credit_ends_on_a_long_link_once_the_relay_forwards_at_once():
     """One store per round trip would need 20,000 s."""
     contacts = [
-        *both_ways("a", "relay", 0, 9000, 40_000, 500),
-        *both_ways("relay", "b", 2000, 9000, 1e7, 0.1),
+        *make_bidirectional_contacts("a", "relay", 0, 9000, 40_000, 500),
+        *make_bidirectional_contacts("relay", "b", 2000, 9000, 1e7, 0.1),
     ]
     flows = [make_flow("a", "b", count=1000, size=20_000, interval=0.1)]
     run_to_full_delivery(make_virtual_config(contacts, flows, storage={"relay": 1_000_000}))
@@ -124,7 +124,9 @@ def test_report_about_a_bundle_that_expired_in_its_queue_precedes_the_next_bulk_
     settings = ["routing.algorithm=cgr", "ltp.aggregation_time=0s"]
     for rate in range(134_000, 136_000, 250):
         run = RecordedRun(
-            make_virtual_config(both_ways("a", "b", 0, 200, rate), flows, settings=settings)
+            make_virtual_config(
+                make_bidirectional_contacts("a", "b", 0, 200, rate), flows, settings=settings
+            )
         )
         (expiry,) = run.select_records(schema.EXPIRE, node="a") or [None]
         if expiry is not None and expiry.time < 12.1 * SECOND:
@@ -139,7 +141,7 @@ def test_report_about_a_bundle_that_expired_in_its_queue_precedes_the_next_bulk_
 
 @pytest.mark.parametrize("contact_start", [0, 90_000], ids=["unrouted", "queued"])
 def test_waiting_fragments_stay_ranges(contact_start):
-    contacts = both_ways("a", "b", contact_start, contact_start + 50, 1e10)
+    contacts = make_bidirectional_contacts("a", "b", contact_start, contact_start + 50, 1e10)
     flows = [make_flow("a", "b", count=300, size=20_000_000, start=100, interval=8)]
     settings = ["max_bundle_size=1 MB"]
     simulation = Simulation(make_virtual_config(contacts, flows, end=100_000, settings=settings))
@@ -165,7 +167,9 @@ def test_shares_are_max_min_fair(seed):
 def test_full_sources_relay_opposing_backlogs(size, delay):
     """Each source fills its store before the first contact, and must relay for the other."""
     contacts = [
-        link for hop in pairwise("abcd") for link in both_ways(*hop, 1000, 20_000, 2e6, delay)
+        link
+        for hop in pairwise("abcd")
+        for link in make_bidirectional_contacts(*hop, 1000, 20_000, 2e6, delay)
     ]
     backlog = {"count": 1_000_000 // (size + 256), "size": size, "priority": BULK}
     flows = [make_flow("b", "d", **backlog), make_flow("c", "a", **backlog)]
@@ -179,7 +183,10 @@ def test_full_sources_relay_opposing_backlogs(size, delay):
 
 @pytest.mark.parametrize("own_flow", [{"size": 10_000, "count": 30}, {"size": 450_000}])
 def test_transit_backlog_leaves_storage_for_later_submissions_of_the_relay(own_flow):
-    contacts = [*both_ways("a", "relay", 0, 20_000), *both_ways("relay", "b", 5000, 20_000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 0, 20_000),
+        *make_bidirectional_contacts("relay", "b", 5000, 20_000),
+    ]
     flows = [
         make_flow("a", "b", count=300, size=10_000, interval=0.1),
         make_flow("relay", "b", start=4000, **own_flow),
@@ -190,8 +197,14 @@ def test_transit_backlog_leaves_storage_for_later_submissions_of_the_relay(own_f
 def test_overlapping_credits_and_new_classes_leave_storage_for_submissions_of_the_relay():
     """The router is `cgr`, because `balanced` would reserve paths for so few submissions."""
     senders, destinations = "abcd", "wxyz"
-    contacts = [link for name in senders for link in both_ways(name, "relay", 0, 8000)]
-    contacts += [link for name in destinations for link in both_ways("relay", name, 5000, 8000)]
+    contacts = [
+        link for name in senders for link in make_bidirectional_contacts(name, "relay", 0, 8000)
+    ]
+    contacts += [
+        link
+        for name in destinations
+        for link in make_bidirectional_contacts("relay", name, 5000, 8000)
+    ]
     flows = [make_flow(name, "w", count=100, size=10_000) for name in senders]
     flows += [make_flow("a", name, size=10_000, start=2000) for name in destinations[1:]]
     flows.append(make_flow("relay", "w", count=20, size=10_000, start=4000))
@@ -203,7 +216,7 @@ def test_blocks_that_await_repair_cause_no_refusal_of_a_complete_one():
     """Lossy blocks reserve the whole relay, which forwards each bundle at once."""
     contacts = [
         *[("a", "relay", 0, 20_000, 1e6, 100, 0.02), ("relay", "a", 0, 20_000, 1e6, 100)],
-        *both_ways("relay", "b", 0, 20_000, 1e8, 0.01),
+        *make_bidirectional_contacts("relay", "b", 0, 20_000, 1e8, 0.01),
     ]
     flows = [make_flow("a", "b", count=60, size=60_000, interval=0.1)]
     run = run_to_full_delivery(make_virtual_config(contacts, flows, storage={"relay": 1_000_000}))
@@ -214,7 +227,11 @@ def test_blocks_that_await_repair_cause_no_refusal_of_a_complete_one():
 @pytest.mark.parametrize("size", [9744, 49_744])
 def test_sources_full_of_client_bundles_relay_opposing_backlogs(size):
     """No forecast gives these classes a floor, so the reserve must admit them."""
-    contacts = [link for hop in pairwise("abcd") for link in both_ways(*hop, 100, 3000, 2e6, 20)]
+    contacts = [
+        link
+        for hop in pairwise("abcd")
+        for link in make_bidirectional_contacts(*hop, 100, 3000, 2e6, 20)
+    ]
     run_config = make_run_config(contacts, storage=dict.fromkeys("bc", 1_000_000))
 
     def fill_sources(simulation):
@@ -239,7 +256,9 @@ def test_sources_full_of_client_bundles_relay_opposing_backlogs(size):
 
 def test_full_sources_on_long_links_deliver_within_the_lifetime():
     contacts = [
-        link for hop in pairwise("abcd") for link in both_ways(*hop, 1000, 40_000, 2e6, 600)
+        link
+        for hop in pairwise("abcd")
+        for link in make_bidirectional_contacts(*hop, 1000, 40_000, 2e6, 600)
     ]
     backlog = {"count": 98, "size": 99_744, "priority": BULK, "lifetime": 18_000}
     flows = [make_flow("b", "d", **backlog), make_flow("c", "a", **backlog)]
@@ -247,7 +266,9 @@ def test_full_sources_on_long_links_deliver_within_the_lifetime():
 
 
 def test_relay_caches_a_limited_number_of_empty_holdings():
-    contacts = both_ways("a", "b", 0, 100, 1e8) + both_ways("b", "c", 0, 100, 1e8)
+    contacts = make_bidirectional_contacts("a", "b", 0, 100, 1e8) + make_bidirectional_contacts(
+        "b", "c", 0, 100, 1e8
+    )
     flows = [make_flow("a", "c", count=2, interval=30)] * (MAX_CACHED_HOLDING_COUNT + 10)
     simulation = Simulation(make_virtual_config(contacts, flows))
     simulation.run_until(100 * SECOND)

@@ -7,7 +7,7 @@ from lighttime.plan.constants import BULK, DAY, EXPEDITED, SECOND
 from lighttime.protocol.custody.budget import RESERVE_DIVISOR, StorageBudget
 from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_traffic_class
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 CAPACITY = 1_000_000
 CHARGE = 1000
@@ -145,7 +145,10 @@ def test_source_share_does_not_grow_into_an_existing_floor():
 
 def test_declined_expedited_bundle_has_a_reserve_before_its_sender_can_request_one():
     """The relay can reserve the bundle's block, but its store is too full for transit."""
-    contacts = [*both_ways("a", "relay", 0, 900, 1e6, 100), *both_ways("relay", "b", 500, 900)]
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 0, 900, 1e6, 100),
+        *make_bidirectional_contacts("relay", "b", 500, 900),
+    ]
     flows = [
         make_flow("relay", "b", size=850_000, priority=BULK),
         make_flow("a", "b", size=99_744, priority=EXPEDITED),

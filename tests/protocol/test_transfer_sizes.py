@@ -12,7 +12,13 @@ from lighttime.protocol.ltp.parameters import BLOCK_GROWTH_TABLE, MAX_BLOCK_SIZE
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.tuner.search.targets import build_target_config, list_target_changes
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 
 PASS_STARTS = range(6000, 36_000, 6000)
 END = 40_000
@@ -21,9 +27,11 @@ PACKETS = make_flow("satellite", "center", count=20_000, size=100_000, interval=
 
 
 def list_contacts(loss=0.001, duration=500, rate=3e8):
-    contacts = both_ways("station", "center", 0, END, 1e9, 0.02)
+    contacts = make_bidirectional_contacts("station", "center", 0, END, 1e9, 0.02)
     for start in PASS_STARTS:
-        contacts += both_ways("satellite", "station", start, start + duration, rate, 0.005, loss)
+        contacts += make_bidirectional_contacts(
+            "satellite", "station", start, start + duration, rate, 0.005, loss
+        )
     return contacts
 
 
@@ -110,14 +118,16 @@ def test_bundles_without_slack_take_smaller_blocks():
     assert urgent < 2 * MAX_BLOCK_SIZE < relaxed / 10
 
 
-PERMANENT_CHAIN = both_ways("satellite", "a", 0, END, 1e8) + both_ways("a", "center", 0, END, 1e8)
+PERMANENT_CHAIN = make_bidirectional_contacts(
+    "satellite", "a", 0, END, 1e8
+) + make_bidirectional_contacts("a", "center", 0, END, 1e8)
 DISTANT_CHAIN = [
-    *both_ways("satellite", "station", 0, END, 1e8, 840, 0.0001),
-    *both_ways("station", "center", 0, END, 1e9),
+    *make_bidirectional_contacts("satellite", "station", 0, END, 1e8, 840, 0.0001),
+    *make_bidirectional_contacts("station", "center", 0, END, 1e9),
 ]
 THIN_FALLBACK = [
-    *both_ways("satellite", "backup", 30_000, 30_200, 2e6),
-    *both_ways("backup", "center", 0, END, 1e9, 0.02),
+    *make_bidirectional_contacts("satellite", "backup", 30_000, 30_200, 2e6),
+    *make_bidirectional_contacts("backup", "center", 0, END, 1e9, 0.02),
 ]
 
 
@@ -152,7 +162,7 @@ def test_bundles_keep_their_base_size(flow, contacts, options):
 
 
 def test_thin_link_limits_only_the_flows_that_could_use_it():
-    contacts = [*list_contacts(), *both_ways("station", "lander", 0, 300, 1e6)]
+    contacts = [*list_contacts(), *make_bidirectional_contacts("station", "lander", 0, 300, 1e6)]
     upload = make_flow("center", "lander", size=3_000_000, priority=EXPEDITED)
     plan = make_config([FILES, upload], contacts, non_transit=["lander"]).plan
     assert plan.flows[0].max_fragment_size >= 32 * BASE_BUNDLE_SIZE

@@ -5,21 +5,28 @@ import pytest
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 PRIORITY_PAIRS = [(EXPEDITED, BULK), (NORMAL, NORMAL), (BULK, NORMAL)]
-DIRECT_CONTACTS = both_ways("rover", "earth", 5500, 5600, 2_000_000, 1)
+DIRECT_CONTACTS = make_bidirectional_contacts("rover", "earth", 5500, 5600, 2_000_000, 1)
 DIRECT_OUTAGE = [
     make_fault(source, destination, 5400, 5700, announced=True)
-    for source, destination in both_ways("rover", "earth")
+    for source, destination in make_bidirectional_contacts("rover", "earth")
 ]
 
 
 def make_relay_contacts(start, downlink_offset=500):
     downlink_start = start + downlink_offset
     return [
-        *both_ways("rover", "orbiter", start, start + 100, 2_000_000, 0.01),
-        *both_ways("orbiter", "earth", downlink_start, downlink_start + 600, 1_000_000, 240),
+        *make_bidirectional_contacts("rover", "orbiter", start, start + 100, 2_000_000, 0.01),
+        *make_bidirectional_contacts(
+            "orbiter", "earth", downlink_start, downlink_start + 600, 1_000_000, 240
+        ),
     ]
 
 
@@ -41,7 +48,7 @@ def count_deliveries(contacts, priorities, reserved_start, *, lifetime=None, fau
 def test_second_copies_do_not_block_reserved_submissions():
     """The direct contact is shorter than its round trip, so no custody signal returns."""
     contacts = [
-        *both_ways("rover", "earth", 5500, 5600, 2_000_000, 240),
+        *make_bidirectional_contacts("rover", "earth", 5500, 5600, 2_000_000, 240),
         *make_relay_contacts(6000),
     ]
     direct_count, reserved_count = count_deliveries(contacts, (EXPEDITED, BULK), 5900)

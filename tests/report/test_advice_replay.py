@@ -20,14 +20,14 @@ from lighttime.tuner.remedies import replay
 from lighttime.tuner.remedies.replay import try_remedies
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run, make_lost_contact_run_config
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from tests.support.small_networks import make_random_run_config
 
 
 def create_storage_run(directory, *settings):
     """Create a run whose source needs both more storage and a longer lifetime."""
     flow = make_flow("a", "b", count=30, lifetime=600)
-    contacts, storage = both_ways("a", "b", 1000, 9000), {"a": 30_000}
+    contacts, storage = make_bidirectional_contacts("a", "b", 1000, 9000), {"a": 30_000}
     return create_run(
         directory, make_run_config(contacts, [flow], storage=storage, settings=settings)
     )
@@ -76,14 +76,19 @@ def test_run_is_the_baseline_if_its_replay_times_out(tmp_path, monkeypatch):
 def test_late_deliveries_get_advice(tmp_path, monkeypatch):
     monkeypatch.setattr(replay, "try_remedies", partial(try_remedies, executor=InlineExecutor()))
     flow = make_flow("a", "b", count=3, deadline=700, lifetime=5000)
-    run = create_run(tmp_path, make_run_config(both_ways("a", "b", 1000, 1100), [flow], end=1200))
+    run = create_run(
+        tmp_path,
+        make_run_config(make_bidirectional_contacts("a", "b", 1000, 1100), [flow], end=1200),
+    )
     assert run.summary.is_fully_delivered
     advice = build_run_page(run, find_remedies(run, 600)).callouts[-1]
     assert re.match("Best: add the pass .* 3 fewer bundles after the deadline", advice.evidence[0])
 
 
 def test_global_session_limit_is_corrected_by_one_key():
-    contacts = both_ways("a", "b", 0, 900) + both_ways("b", "c", 0, 900, 1e7, 100)
+    contacts = make_bidirectional_contacts("a", "b", 0, 900) + make_bidirectional_contacts(
+        "b", "c", 0, 900, 1e7, 100
+    )
     run_config = make_run_config(contacts, [make_flow("a", "c")], settings=["ltp.max_sessions=1"])
     outcome = measure_replay(run_config, ReplayLimits()).outcome
     (change,) = chain(*replay.list_candidate_changes(run_config, outcome))

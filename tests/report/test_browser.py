@@ -16,7 +16,7 @@ from lighttime.analysis.text_table import TextTable
 from lighttime.plan.units import describe_size
 from tests.support.cluster import TIMEOUT_S
 from tests.support.finished_runs import add_epoch, create_run, make_lost_contact_run_config
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 MARKUP_NODES = ("<!--<script>", "<b>%{x}&amp;</b>", "<a href='#x'>a</a>")
 MARKUP_NAME = '</script></title><img src=x onerror="window.injected=1">\'$(id) {{7*7}}'
@@ -184,7 +184,9 @@ def test_any_column_sorts_by_value(browser, failing_run, tmp_path, cells):
 def test_whole_run_includes_transmissions_after_the_time_axis(browser, tmp_path):
     settings = ["timers.policy=fixed", "timers.round_trip=100s", "ltp.max_retries=50"]
     flows = [make_flow("a", "b", size=100_000)]
-    run_config = make_run_config(both_ways("a", "b", 0, 9000, 1e6, 1000), flows, settings=settings)
+    run_config = make_run_config(
+        make_bidirectional_contacts("a", "b", 0, 9000, 1e6, 1000), flows, settings=settings
+    )
     run = create_run(tmp_path / "run", run_config)
     with open_report(browser, build_run_page(run), tmp_path) as tab:
         text = tab.locator(".network aside").inner_text()

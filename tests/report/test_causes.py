@@ -15,11 +15,16 @@ from lighttime.scenario.generators import failures
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 from tests.support.small_networks import make_random_run_config
 
-LINK = both_ways("a", "b", 0, 3000)
-LATE_LINK = both_ways("a", "b", 1000, 3000)
+LINK = make_bidirectional_contacts("a", "b", 0, 3000)
+LATE_LINK = make_bidirectional_contacts("a", "b", 1000, 3000)
 
 WITHOUT_COPIES = ["routing.algorithm=sabr"]  # `balanced` repeats blocks that it cannot repair
 
@@ -56,7 +61,10 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
         (
             "Relay overflow at relay",
             "relay->b was down for 33.2 min",
-            [*both_ways("a", "relay", 0, 5000), *both_ways("relay", "b", 0, 5000)],
+            [
+                *make_bidirectional_contacts("a", "relay", 0, 5000),
+                *make_bidirectional_contacts("relay", "b", 0, 5000),
+            ],
             {"count": 100, "size": 10_000, "interval": 15},
             {
                 "storage": {"a": 200_000, "relay": 500_000},
@@ -67,9 +75,9 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
             "Lost contact on a->relay",
             "next usable at T+0:16:40",
             [
-                *both_ways("a", "relay", 100, 200),
-                *both_ways("relay", "b", 300, 400),
-                *both_ways("a", "relay", 1000, 3000),
+                *make_bidirectional_contacts("a", "relay", 100, 200),
+                *make_bidirectional_contacts("relay", "b", 300, 400),
+                *make_bidirectional_contacts("a", "relay", 1000, 3000),
             ],
             {"lifetime": 1500},
             {"faults": [make_fault("a", "relay", 100, 200)]},
@@ -99,7 +107,7 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
         (
             "Insufficient contact capacity on a->b",
             "admits at most 1.11 MB of 5 MB",
-            both_ways("a", "b", 0, 9000, 8000),
+            make_bidirectional_contacts("a", "b", 0, 9000, 8000),
             {"count": 100, "size": 50_000, "lifetime": 1000},
             {"settings": ["routing.algorithm=sabr"]},
         ),
@@ -120,14 +128,14 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
         (
             "Segment loss on a->b",
             "loses up to 20% of its segments",
-            both_ways("a", "b", 0, 100, 1e6, 300, 0.2),
+            make_bidirectional_contacts("a", "b", 0, 100, 1e6, 300, 0.2),
             {"size": 100_000},
             {"end": 3000, "settings": WITHOUT_COPIES},
         ),
         (
             "Insufficient contact capacity on a->b (jointly with: Segment loss on a->b)",
             "admits at most 100 kB of 200 kB",
-            both_ways("a", "b", 0, 100, 8000, 300, 0.2),
+            make_bidirectional_contacts("a", "b", 0, 100, 8000, 300, 0.2),
             {"size": 200_000},
             {"end": 3000, "settings": ["routing.algorithm=cgr"]},
         ),
@@ -151,7 +159,7 @@ def test_routing_loop_is_not_blamed_on_capacity(tmp_path, monkeypatch):
         return decision
 
     monkeypatch.setattr(ContactGraphRouter, "route", route_to_previous_hop)
-    contacts = [*LINK, *both_ways("b", "c", 0, 3000)]
+    contacts = [*LINK, *make_bidirectional_contacts("b", "c", 0, 3000)]
     run_config = make_run_config(
         contacts,
         [make_flow("a", "c", lifetime=60, priority=EXPEDITED)],
@@ -176,9 +184,9 @@ def test_causes_account_for_every_undelivered_byte(tmp_path, seed):
 
 @pytest.mark.parametrize("first_contact_end", [100, 550])
 def test_late_repair_is_attributed_to_segment_loss(tmp_path, first_contact_end):
-    first, _ = both_ways("a", "b", 0, first_contact_end, 1e6, 300, 0.2)
-    second, _ = both_ways("a", "b", 550, 3000, 1e6, 300, 0.2)
-    _, reverse = both_ways("a", "b", 0, 3000, 1e6, 300)
+    first, _ = make_bidirectional_contacts("a", "b", 0, first_contact_end, 1e6, 300, 0.2)
+    second, _ = make_bidirectional_contacts("a", "b", 550, 3000, 1e6, 300, 0.2)
+    _, reverse = make_bidirectional_contacts("a", "b", 0, 3000, 1e6, 300)
     flow = make_flow("a", "b", count=3, size=100_000, lifetime=890)
     run_config = make_run_config([first, second, reverse], [flow], settings=WITHOUT_COPIES)
     run = create_run(tmp_path, run_config)
@@ -188,8 +196,12 @@ def test_late_repair_is_attributed_to_segment_loss(tmp_path, first_contact_end):
 @pytest.mark.parametrize("size", [1000, 3_000_000])
 def test_stale_upstream_copy_is_not_the_cause(tmp_path, size):
     """No return contact carries the custody signal to `a`, so its copy also expires."""
-    uplink, _ = both_ways("a", "relay", 0, 100)
-    contacts = [uplink, *both_ways("relay", "b", 200, 300), *both_ways("relay", "b", 2000, 3000)]
+    uplink, _ = make_bidirectional_contacts("a", "relay", 0, 100)
+    contacts = [
+        uplink,
+        *make_bidirectional_contacts("relay", "b", 200, 300),
+        *make_bidirectional_contacts("relay", "b", 2000, 3000),
+    ]
     flow = make_flow("a", "b", size=size, lifetime=1000)
     faults = [make_fault("relay", "b", 200, 300)]
     run = create_run(
@@ -203,7 +215,10 @@ def test_stale_upstream_copy_is_not_the_cause(tmp_path, size):
 
 def test_fragments_that_arrived_are_not_the_cause(tmp_path):
     """The destination is also the report-to node, so its own expiry report is the first."""
-    contacts = [*both_ways("a", "b", 0, 100), *both_ways("a", "b", 2000, 3000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 100),
+        *make_bidirectional_contacts("a", "b", 2000, 3000),
+    ]
     flow = make_flow("a", "b", size=10_000_000, lifetime=1000, report_to="b")
     faults = [make_fault("a", "b", 50, 100)]
     run = create_run(
@@ -214,8 +229,11 @@ def test_fragments_that_arrived_are_not_the_cause(tmp_path):
 
 
 def test_planned_wait_behind_a_backlog_is_not_a_short_contact(tmp_path):
-    contacts = [both_ways("a", "b", start, start + 100, 1e5, 300, 0.1)[0] for start in (50, 500)]
-    contacts += both_ways("a", "b", 3000, 4000, 1e5, 300)
+    contacts = [
+        make_bidirectional_contacts("a", "b", start, start + 100, 1e5, 300, 0.1)[0]
+        for start in (50, 500)
+    ]
+    contacts += make_bidirectional_contacts("a", "b", 3000, 4000, 1e5, 300)
     flow = make_flow("a", "b", count=16, size=100_000, lifetime=2000)
     run_config = make_run_config(contacts, [flow], payload_mode="virtual", settings=WITHOUT_COPIES)
     run = create_run(tmp_path, run_config)
@@ -227,7 +245,10 @@ def test_planned_wait_behind_a_backlog_is_not_a_short_contact(tmp_path):
 
 
 def test_overflow_far_below_the_budget_names_the_reserve(tmp_path):
-    contacts = [*both_ways("a", "relay", 0, 3000), *both_ways("relay", "b", 1000, 3000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 0, 3000),
+        *make_bidirectional_contacts("relay", "b", 1000, 3000),
+    ]
     flow = make_flow("a", "b", count=6, size=3_000_000)
     run_config = make_run_config(
         contacts, [flow], storage={"relay": 10_000_000}, payload_mode="virtual"
@@ -237,8 +258,11 @@ def test_overflow_far_below_the_budget_names_the_reserve(tmp_path):
 
 
 def test_lost_contact_to_a_relay_that_was_full_earlier_is_the_cause(tmp_path):
-    contacts = [*both_ways("c", "relay", 0, 1000), *both_ways("relay", "b", 500, 5000)]
-    contacts += both_ways("a", "relay", 2000, 2100)
+    contacts = [
+        *make_bidirectional_contacts("c", "relay", 0, 1000),
+        *make_bidirectional_contacts("relay", "b", 500, 5000),
+    ]
+    contacts += make_bidirectional_contacts("a", "relay", 2000, 2100)
     run_config = make_run_config(
         contacts,
         [make_flow("a", "b", lifetime=3000), make_flow("c", "b", count=100, size=10_000)],
@@ -254,7 +278,9 @@ def test_lost_contact_to_a_relay_that_was_full_earlier_is_the_cause(tmp_path):
 @pytest.mark.parametrize("faults", [[], [make_fault("a", "b", 198, 200)]])
 def test_overload_is_not_a_short_contact(tmp_path, algorithm, faults):
     contacts = [
-        row for start in (100, 900, 1700) for row in both_ways("a", "b", start, start + 100, 1e5)
+        row
+        for start in (100, 900, 1700)
+        for row in make_bidirectional_contacts("a", "b", start, start + 100, 1e5)
     ]
     flows = [make_flow("a", "b", count=150, size=70_000, interval=10, lifetime=1000)]
     settings = [f"routing.algorithm={algorithm}"]
@@ -267,14 +293,20 @@ def test_overload_is_not_a_short_contact(tmp_path, algorithm, faults):
 
 
 def test_downtime_that_strands_a_repair_is_the_cause(tmp_path):
-    contacts = [*both_ways("a", "b", 0, 100, 1e6, 300, 0.2), *both_ways("a", "b", 2000, 3000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 100, 1e6, 300, 0.2),
+        *make_bidirectional_contacts("a", "b", 2000, 3000),
+    ]
     flows = [make_flow("a", "b", size=100_000, lifetime=5000)]
     run_config = make_run_config(contacts, flows, crashes=[("a", 1000, 2500)], end=6000)
     assert_leading_cause(create_run(tmp_path, run_config), "a was down", "from T+0:16:40")
 
 
 def test_storm_before_a_relay_is_reported(tmp_path):
-    contacts = [*both_ways("a", "relay", 0, 4000, 1e6, 300), *both_ways("relay", "b", 0, 5000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 0, 4000, 1e6, 300),
+        *make_bidirectional_contacts("relay", "b", 0, 5000),
+    ]
     flows = [make_flow("a", "b", count=20, size=50_000, interval=50)]
     settings = ["timers.policy=fixed", "timers.round_trip=60s", "custody_signal_delay=10s"]
     run = create_run(
@@ -284,11 +316,14 @@ def test_storm_before_a_relay_is_reported(tmp_path):
 
 
 def test_moved_contact_is_a_cause_and_a_warning(tmp_path):
-    later = both_ways("a", "b", 5000, 5100)
+    later = make_bidirectional_contacts("a", "b", 5000, 5100)
     run_config = make_run_config(
-        [*both_ways("a", "b", 100, 200), *later],
+        [*make_bidirectional_contacts("a", "b", 100, 200), *later],
         [make_flow("a", "b", lifetime=1000)],
-        actual=[*both_ways("a", "b", 600, 700), *both_ways("a", "b", 4990, 5100)],
+        actual=[
+            *make_bidirectional_contacts("a", "b", 600, 700),
+            *make_bidirectional_contacts("a", "b", 4990, 5100),
+        ],
     )
     run = create_run(tmp_path, run_config)
     assert_leading_cause(run, "Moved contact on a->b", "to T+0:11:40 lies outside the plan")
@@ -300,7 +335,9 @@ def test_light_time_far_from_the_plan_is_a_warning(tmp_path):
     def create_config(delay):
         faults = [make_fault("a", "b", delay=delay)]
         return make_run_config(
-            both_ways("a", "b", 0, 9000, 1e6, 300), [make_flow("a", "b")], faults=faults
+            make_bidirectional_contacts("a", "b", 0, 9000, 1e6, 300),
+            [make_flow("a", "b")],
+            faults=faults,
         )
 
     assert list_run_warnings(create_config(303)) == []
@@ -378,8 +415,8 @@ def test_overflow_is_blamed_for_what_a_larger_relay_recovers(
     tmp_path, downlink_rate, options, title
 ):
     contacts = [
-        *both_ways("a", "relay", 0, 1100),
-        *both_ways("relay", "b", 1200, 1400, downlink_rate),
+        *make_bidirectional_contacts("a", "relay", 0, 1100),
+        *make_bidirectional_contacts("relay", "b", 1200, 1400, downlink_rate),
     ]
     flows = [make_flow("a", "b", count=100, size=20_000, lifetime=2000)]
     small, large = (
@@ -398,8 +435,8 @@ def test_overflow_is_blamed_for_what_a_larger_relay_recovers(
 def create_overloaded_run(directory, downlink_rate, **options):
     """Return a replay in which 2 MB wait for one downlink pass of 200 s."""
     contacts = [
-        *both_ways("a", "relay", 0, 1100),
-        *both_ways("relay", "b", 1200, 1400, downlink_rate),
+        *make_bidirectional_contacts("a", "relay", 0, 1100),
+        *make_bidirectional_contacts("relay", "b", 1200, 1400, downlink_rate),
     ]
     flows = [make_flow("a", "b", count=100, size=20_000, lifetime=2000)]
     return create_run(directory, make_run_config(contacts, flows, end=3000, **options))
@@ -439,7 +476,9 @@ def test_segment_loss_is_blamed_for_no_more_than_it_removed(tmp_path, storage):
 def test_backlog_that_a_fault_caused_is_not_blamed_on_capacity(tmp_path, options, expected):
     """The only pass carries 4.4 MB, and the flow offers 2 MB throughout it."""
     flows = [make_flow("a", "b", count=100, size=20_000, interval=10, lifetime=2000)]
-    run_config = make_run_config(both_ways("a", "b", 0, 1100, 32_000), flows, end=3000, **options)
+    run_config = make_run_config(
+        make_bidirectional_contacts("a", "b", 0, 1100, 32_000), flows, end=3000, **options
+    )
     sizes = sum_sizes_by_title(create_run(tmp_path, run_config))
     assert any(expected.lower() in title.lower() for title in sizes)
     assert "Insufficient" not in str(sizes)

@@ -15,7 +15,12 @@ from lighttime.tuner import run_comparison
 from lighttime.tuner.run_comparison import replay_comparison
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def test_comparison_starts_with_the_better_run(failing_run, passing_run, capsys):
@@ -39,7 +44,7 @@ def test_comparison_starts_with_the_better_run(failing_run, passing_run, capsys)
 
 
 def test_missed_expedited_submission_outweighs_two_bulk_ones_as_in_tuning(tmp_path):
-    contacts = both_ways("a", "b", 100, 900)
+    contacts = make_bidirectional_contacts("a", "b", 100, 900)
     flows = [make_flow("a", "b", name="alarm", priority=2)]
     flows += [make_flow("a", "b", name=name, priority=0, size=400) for name in ("log1", "log2")]
     runs = [
@@ -52,7 +57,10 @@ def test_missed_expedited_submission_outweighs_two_bulk_ones_as_in_tuning(tmp_pa
 
 
 def test_only_effective_values_and_inputs_differ(tmp_path):
-    contacts, flows = both_ways("a", "b", 100, 900), [make_flow("a", "b", count=30)]
+    contacts, flows = (
+        make_bidirectional_contacts("a", "b", 100, 900),
+        [make_flow("a", "b", count=30)],
+    )
     first = make_run_config(contacts, flows, storage={"a": 30_000}, settings=["ltp.block_size=9kB"])
     settings = ["hops.a->b.block_size=9kB", "hops.b->a.block_size=9kB"]
     settings += ["timers.round_trip=1h", "ltp.max_retries=4"]
@@ -77,7 +85,7 @@ def test_unscripted_restart_of_a_paced_run_is_a_caveat(passing_run):
 
 
 def compare_flows(directory, *flows):
-    contacts = both_ways("a", "b", 100, 900)
+    contacts = make_bidirectional_contacts("a", "b", 100, 900)
     return Comparison(
         [
             create_run(directory / f"run{index}", make_run_config(contacts, [flow]))
@@ -141,7 +149,7 @@ def test_lateness_outweighs_a_slightly_larger_late_count(tmp_path):
 
 def create_lossy_run(directory, seed, *settings):
     flows = [make_flow("a", "b", count=4, size=20_000, interval=100, deadline=70)]
-    contacts = both_ways("a", "b", 0, 3000, 1e6, 60, 0.05)
+    contacts = make_bidirectional_contacts("a", "b", 0, 3000, 1e6, 60, 0.05)
     return create_run(directory, make_run_config(contacts, flows, seed=seed, settings=settings))
 
 
@@ -204,8 +212,10 @@ def test_replays_start_only_if_a_timed_one_shows_that_they_can_end(
 
 
 def test_storage_that_causes_lateness_precedes_routing_without_effect(tmp_path):
-    contacts = both_ways("a", "r", 0, 100) + both_ways("a", "r", 2000, 2100)
-    contacts += both_ways("r", "b", 200, 3000)
+    contacts = make_bidirectional_contacts("a", "r", 0, 100) + make_bidirectional_contacts(
+        "a", "r", 2000, 2100
+    )
+    contacts += make_bidirectional_contacts("r", "b", 200, 3000)
     flows = [make_flow("a", "b", count=10, size=10_000, deadline=1000)]
     runs = [
         create_run(tmp_path / name, make_run_config(contacts, flows, settings=settings))
@@ -226,7 +236,8 @@ def test_best_runs_do_not_depend_on_the_argument_order(tmp_path):
     flows = [make_flow("a", "b", priority=2)]
     runs = [
         create_run(
-            tmp_path / str(delay), make_run_config(both_ways("a", "b", 0, 7200, 1e6, delay), flows)
+            tmp_path / str(delay),
+            make_run_config(make_bidirectional_contacts("a", "b", 0, 7200, 1e6, delay), flows),
         )
         for delay in (600, 624, 648)
     ]

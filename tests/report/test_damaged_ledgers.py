@@ -12,7 +12,7 @@ from lighttime.analysis.report.page import Chart
 from lighttime.analysis.report.run_page import build_run_page
 from tests.support.commands import capture_command, run_main
 from tests.support.finished_runs import create_run, get_block
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 DAMAGES = pytest.mark.parametrize("damage", [os.unlink, lambda path: os.truncate(path, 100)])
 
@@ -68,7 +68,9 @@ def test_other_file_is_not_archived(directory):
 
 
 def test_lost_ledger_of_a_failing_source_does_not_raise_the_delivery_ratio(tmp_path, passing_run):
-    contacts = both_ways("a", "c", 100, 900) + both_ways("b", "c", 100, 900)
+    contacts = make_bidirectional_contacts("a", "c", 100, 900) + make_bidirectional_contacts(
+        "b", "c", 100, 900
+    )
     flows = [make_flow("a", "c", size=91_000, lifetime=10), make_flow("b", "c", size=9000)]
     assert create_run(tmp_path, make_run_config(contacts, flows)).summary.bytes.delivered == 9000
     os.truncate(tmp_path / "ledger" / "00000.parquet", 100)
@@ -85,7 +87,9 @@ def test_lost_ledger_of_a_failing_source_does_not_raise_the_delivery_ratio(tmp_p
 
 def test_no_curve_counts_deliveries_without_their_source_ledger(tmp_path, passing_run):
     flows = [make_flow(*hop, count=10, interval=100, name=hop) for hop in ("ab", "bc")]
-    contacts = both_ways("a", "b", 0, 2000) + both_ways("b", "c", 0, 2000)
+    contacts = make_bidirectional_contacts("a", "b", 0, 2000) + make_bidirectional_contacts(
+        "b", "c", 0, 2000
+    )
     complete_size = create_run(tmp_path, make_run_config(contacts, flows)).summary.bytes.delivered
     (tmp_path / "ledger" / "00000.parquet").unlink()
     assert run_main("audit", tmp_path) == 1

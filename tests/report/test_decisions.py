@@ -12,7 +12,12 @@ from lighttime.ledger import schema
 from lighttime.ledger.schema import FORWARD, QUEUE, RELEASE, RESTART, ROUTE
 from tests.report.test_explain import assert_events
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 DEFAULTS = dict.fromkeys(("time", "stream", "offset", "first", "projected_arrival", "basis"), 0)
 DEFAULTS |= {"count": 1, "length": 10, "peer": 1, "reason": 0, "queue": 1}
@@ -66,7 +71,11 @@ def test_credit_for_other_bundles_does_not_interrupt_a_wait_for_storage():
 
 def test_explain_shows_the_next_hop_that_a_queue_takes_after_a_missed_contact(tmp_path):
     hops = [("a", "first", 100), ("first", "b", 500), ("a", "second", 900), ("second", "b", 1500)]
-    contacts = [row for *ends, start in hops for row in both_ways(*ends, start, start + 100)]
+    contacts = [
+        row
+        for *ends, start in hops
+        for row in make_bidirectional_contacts(*ends, start, start + 100)
+    ]
     faults = [make_fault("a", "first", announced=True)]
     run = create_run(tmp_path, make_run_config(contacts, [make_flow("a", "b")], faults=faults))
     assert run.read_records(QUEUE, 0).peer.tolist() == [1]

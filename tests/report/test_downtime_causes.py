@@ -6,11 +6,21 @@ import pytest
 
 from lighttime.analysis.explain.causes import list_findings
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 STEADY_FLOW = make_flow("a", "b", count=100, size=20_000, interval=10, lifetime=2000)
-LONG_PASS = both_ways("a", "b", 0, 1100, 32_000, 1)  # 4.4 MB for the 2 MB of STEADY_FLOW
-TWO_PASSES = [*both_ways("a", "b", 0, 500, 64_000, 1), *both_ways("a", "b", 1050, 1200, 64_000, 1)]
+LONG_PASS = make_bidirectional_contacts(
+    "a", "b", 0, 1100, 32_000, 1
+)  # 4.4 MB for the 2 MB of STEADY_FLOW
+TWO_PASSES = [
+    *make_bidirectional_contacts("a", "b", 0, 500, 64_000, 1),
+    *make_bidirectional_contacts("a", "b", 1050, 1200, 64_000, 1),
+]
 
 
 def measure_causes(directory, contacts, flows, **options):
@@ -38,7 +48,10 @@ def test_brief_crash_is_not_blamed_for_an_earlier_downtime(tmp_path):
 def test_downtime_is_blamed_for_the_later_bundles_that_its_backlog_displaced(
     tmp_path, node, storage
 ):
-    contacts = [*both_ways("a", "relay", 0, 1100, 1e6), *both_ways("relay", "b", 0, 1100, 32_000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 0, 1100, 1e6),
+        *make_bidirectional_contacts("relay", "b", 0, 1100, 32_000),
+    ]
     options = {"storage": {"relay": storage}, "settings": ["custody_signal_delay=1s"]}
     assert not measure_causes(tmp_path / "baseline", contacts, [STEADY_FLOW], **options).total()
     crashes = [(node, 0, 700)]
@@ -83,7 +96,10 @@ def test_segment_loss_that_ends_within_the_pass_is_not_blamed_on_capacity(tmp_pa
 
 
 def test_downtime_is_only_a_joint_cause_if_a_full_relay_loses_as_much_without_it(tmp_path):
-    contacts = [*both_ways("a", "r", 290, 339, 5e5, 1), *both_ways("r", "b", 0, 500, 64_000, 30)]
+    contacts = [
+        *make_bidirectional_contacts("a", "r", 290, 339, 5e5, 1),
+        *make_bidirectional_contacts("r", "b", 0, 500, 64_000, 30),
+    ]
     flows = [STEADY_FLOW | {"start": 139, "interval": 1, "lifetime": 800}]
     options = {"storage": {"r": 500_000}}
     baseline = measure_causes(tmp_path / "baseline", contacts, flows, **options)
@@ -96,7 +112,10 @@ def test_downtime_is_only_a_joint_cause_if_a_full_relay_loses_as_much_without_it
 
 
 def test_brief_crash_before_a_full_relay_is_blamed_for_no_more_than_it_removed(tmp_path):
-    contacts = [*both_ways("a", "r", 100, 515, 64_000, 1), *both_ways("r", "b", 100, 658, 2e5, 30)]
+    contacts = [
+        *make_bidirectional_contacts("a", "r", 100, 515, 64_000, 1),
+        *make_bidirectional_contacts("r", "b", 100, 658, 2e5, 30),
+    ]
     flows = [STEADY_FLOW | {"count": 200, "interval": 1, "lifetime": 200}]
     options = {"storage": {"r": 500_000}, "crashes": [("a", 259, 5)]}  # removes 40 kB
     assert measure_causes(tmp_path, contacts, flows, **options)["a was down"] <= 100_000

@@ -17,7 +17,12 @@ from tests.support.cluster import TIMEOUT_S
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run, make_lost_contact_run_config
 from tests.support.live_run import make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 from tests.support.small_networks import make_random_run_config
 
 
@@ -55,7 +60,7 @@ def test_expired_bundle_shows_the_outage_and_the_expiry_report(failing_run):
 
 def test_fragments_repairs_and_crashes_are_events(tmp_path):
     run_config = make_run_config(
-        both_ways("a", "b", 500, 3000, 1e6, 10, 0.2),
+        make_bidirectional_contacts("a", "b", 500, 3000, 1e6, 10, 0.2),
         [make_flow("a", "b", size=150_000)],
         crashes=[("a", 100, 30)],
         settings=["max_bundle_size=100kB"],
@@ -74,8 +79,8 @@ def test_wait_for_a_later_pass_is_not_a_missing_route(tmp_path):
     """The relay stores only part of the backlog, so the rest waits for the second pass."""
     contacts = []
     for start in (100, 3000):
-        contacts += both_ways("a", "relay", start, start + 500)
-        contacts += both_ways("relay", "b", start + 1000, start + 1500)
+        contacts += make_bidirectional_contacts("a", "relay", start, start + 500)
+        contacts += make_bidirectional_contacts("relay", "b", start + 1000, start + 1500)
     flow = make_flow("a", "b", count=600, size=5000, interval=0.05)
     options = {"storage": {"relay": 2_000_000}, "settings": ["routing.planner=quotas"]}
     run_config = make_run_config(contacts, [flow], payload_mode="virtual", **options)
@@ -85,7 +90,9 @@ def test_wait_for_a_later_pass_is_not_a_missing_route(tmp_path):
 
 
 def test_bundle_without_a_timely_route_says_so(tmp_path):
-    run_config = make_run_config(both_ways("a", "b", 500, 900), [make_flow("a", "b", lifetime=100)])
+    run_config = make_run_config(
+        make_bidirectional_contacts("a", "b", 500, 900), [make_flow("a", "b", lifetime=100)]
+    )
     assert_events(explain_bundle(create_run(tmp_path, run_config), "flow0:0"), ("a", "no route"))
 
 
@@ -152,7 +159,10 @@ def test_terminal_output_escapes_control_characters(tmp_path, capsys):
 def test_large_submission_lists_one_fragment_by_default(tmp_path, capsys):
     flow = make_flow("a", "b", size=20_000_000)
     create_run(
-        tmp_path, make_run_config(both_ways("a", "b", 0, 900), [flow], payload_mode="virtual")
+        tmp_path,
+        make_run_config(
+            make_bidirectional_contacts("a", "b", 0, 900), [flow], payload_mode="virtual"
+        ),
     )
 
     def list_fragments(*options):
@@ -171,8 +181,14 @@ def test_large_submission_lists_one_fragment_by_default(tmp_path, capsys):
 @pytest.mark.parametrize("has_second_relay", [True, False])
 def test_path_includes_the_relay_that_returned_a_bundle(tmp_path, has_second_relay):
     """`b` returns each bundle to `a`, which often has no custody signal for it yet."""
-    contacts = [*both_ways("a", "b", 0, 4000), *both_ways("b", "d", 0, 4000)]
-    contacts += [*both_ways("a", "c", 1000, 4000), *both_ways("c", "d", 1000, 4000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 4000),
+        *make_bidirectional_contacts("b", "d", 0, 4000),
+    ]
+    contacts += [
+        *make_bidirectional_contacts("a", "c", 1000, 4000),
+        *make_bidirectional_contacts("c", "d", 1000, 4000),
+    ]
     faults = [make_fault(*ends, 91, 4000, announced=True) for ends in ("bd", "db")]
     faults += [make_fault("a", "c", 0, 4000)] * (not has_second_relay)
     flows = [make_flow("a", "d", count=5, size=100_000, interval=0.001, start=90, lifetime=1500)]

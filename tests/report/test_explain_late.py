@@ -4,9 +4,12 @@ import pytest
 
 from tests.report.test_shown_causes import create_network_run
 from tests.support.commands import capture_command
-from tests.support.scenarios import both_ways, make_fault, make_flow
+from tests.support.scenarios import make_bidirectional_contacts, make_fault, make_flow
 
-CONTACTS = [*both_ways("a", "b", 0, 100, 1e6, 10), *both_ways("a", "b", 2000, 4000, 1e6, 10)]
+CONTACTS = [
+    *make_bidirectional_contacts("a", "b", 0, 100, 1e6, 10),
+    *make_bidirectional_contacts("a", "b", 2000, 4000, 1e6, 10),
+]
 
 
 @pytest.fixture(scope="module")

@@ -14,15 +14,20 @@ from lighttime.analysis.submission_table import read_submissions
 from lighttime.ledger import reader, schema
 from lighttime.plan.constants import BULK, SECOND
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 @pytest.fixture(scope="module")
 def run_directory(tmp_path_factory):
     """The long outage causes refused, expired and late submissions; the relay crashes in it."""
-    contacts = both_ways("relay", "earth", 0, 9000, 1e6, 5, 0.01)
+    contacts = make_bidirectional_contacts("relay", "earth", 0, 9000, 1e6, 5, 0.01)
     for start in range(0, 9000, 300):
-        contacts += both_ways("rover", "relay", start, start + 100)
+        contacts += make_bidirectional_contacts("rover", "relay", start, start + 100)
     flows = [
         make_flow("rover", "earth", name="a", count=1500, size=5000, interval=5, lifetime=900),
         make_flow("relay", "earth", name="b", count=20, interval=300),

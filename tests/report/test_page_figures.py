@@ -16,7 +16,7 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.sweep.output import build_frame, build_sweep_page
 from lighttime.tuner.sweep.result import SweepResult
 from tests.support.finished_runs import create_run, get_block
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 def create_page(directory, contacts, flows, **options):
@@ -34,9 +34,9 @@ def get_callout(page, title):
 
 
 def test_plan_update_is_listed_with_its_changes(tmp_path):
-    first_pass = both_ways("a", "b", 0, 100)
+    first_pass = make_bidirectional_contacts("a", "b", 0, 100)
     update = (150, [*first_pass, ("a", "b", 2000, 2050)])
-    contacts = first_pass + both_ways("a", "b", 500, 600)
+    contacts = first_pass + make_bidirectional_contacts("a", "b", 500, 600)
     page = create_page(
         tmp_path, contacts, [make_flow("a", "b", start=200)], plan_updates=[update], end=3000
     )
@@ -64,7 +64,7 @@ def test_backlog_and_its_expired_rows_are_stated(tmp_path):
 
 
 def test_missed_deadlines_are_not_green(tmp_path):
-    contacts = both_ways("a", "b", 100, 900)
+    contacts = make_bidirectional_contacts("a", "b", 100, 900)
     runs = []
     for deadline in (10, 500):
         flows = [
@@ -87,12 +87,16 @@ def test_missed_deadlines_are_not_green(tmp_path):
 
 def test_flow_without_traffic_has_no_ratio(tmp_path):
     flows = [make_flow("a", "b"), make_flow("a", "b", name="later", start=5000)]
-    page = create_page(tmp_path, both_ways("a", "b", 0, 900), flows)
+    page = create_page(tmp_path, make_bidirectional_contacts("a", "b", 0, 900), flows)
     assert get_row(page, "Flows", "later")["delivery ratio"] == "-"
 
 
 def test_utilization_is_of_all_contact_time(tmp_path):
-    page = create_page(tmp_path, both_ways("a", "b", 0, 1000), [make_flow("a", "b", size=750_000)])
+    page = create_page(
+        tmp_path,
+        make_bidirectional_contacts("a", "b", 0, 1000),
+        [make_flow("a", "b", size=750_000)],
+    )
     assert get_row(page, "Links", "a->b")["utilization"] == "0.6%"
     assert "a-&gt;b (0.6&#37; busy)" in get_block(page, "Airtime").layout["yaxis"]["ticktext"]
 
@@ -112,7 +116,9 @@ def test_bound_includes_the_bytes_of_clients(passing_run):
 
 
 def test_storage_of_nodes_without_a_budget_is_shown(tmp_path):
-    contacts = both_ways("rover", "orbiter", 0, 100) + both_ways("orbiter", "earth", 200, 900)
+    contacts = make_bidirectional_contacts(
+        "rover", "orbiter", 0, 100
+    ) + make_bidirectional_contacts("orbiter", "earth", 200, 900)
     flows = [make_flow("rover", "earth"), make_flow("orbiter", "earth", size=9_000_000)]
     page = create_page(tmp_path, contacts, flows, storage={"rover": 10**9})
     metrics = {metric.label: metric for metric in page.metrics}

@@ -15,7 +15,7 @@ from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run, get_block
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from tests.support.small_networks import make_random_run_config
 
 
@@ -52,7 +52,9 @@ def test_percentages_do_not_round_a_loss_away():
 
 def test_large_plan_is_ranked_and_the_failing_link_is_first(tmp_path):
     names = [f"node{index}" for index in range(60)]
-    contacts = [contact for name in names for contact in both_ways(name, "hub", 100, 200)]
+    contacts = [
+        contact for name in names for contact in make_bidirectional_contacts(name, "hub", 100, 200)
+    ]
     flows = [make_flow(name, "hub", size=5000) for name in names[:-1]]
     flows.append(make_flow(names[-1], "hub", lifetime=10))
     page = build_run_page(create_run(tmp_path, make_run_config(contacts, flows)))
@@ -75,7 +77,10 @@ def test_large_plan_is_ranked_and_the_failing_link_is_first(tmp_path):
 def test_utilization_covers_the_period_with_traffic(tmp_path, size):
     flows, settings = [make_flow("a", "b", count=200, size=size)], ["ltp.aggregation_time=0s"]
     run_config = make_run_config(
-        both_ways("a", "b", 0, 90_000), flows, settings=settings, payload_mode="virtual"
+        make_bidirectional_contacts("a", "b", 0, 90_000),
+        flows,
+        settings=settings,
+        payload_mode="virtual",
     )
     page = build_run_page(create_run(tmp_path, run_config))
     percent = float(get_block(page, "Links").rows[0][-1].rstrip("%"))
@@ -124,7 +129,12 @@ def test_outage_table_has_the_lost_volume_and_the_wasted_bytes(failing_run):
 
 
 def test_run_without_traffic_is_reported_and_compared(tmp_path, passing_run, capsys):
-    create_run(tmp_path, make_run_config(both_ways("a", "b", 0, 10), settings=["timers.margin=7s"]))
+    create_run(
+        tmp_path,
+        make_run_config(
+            make_bidirectional_contacts("a", "b", 0, 10), settings=["timers.margin=7s"]
+        ),
+    )
     status, output = capture_command(capsys, "report", tmp_path)
     assert status == 0 and "No traffic was offered" in output
     arguments = ("compare", tmp_path, passing_run.directory, "--out", tmp_path / "both.html")

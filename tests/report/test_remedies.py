@@ -8,7 +8,12 @@ from lighttime.scenario.generators.failures import generate_relay_overflow
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.finished_runs import create_run, list_run_changes
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 @pytest.fixture
@@ -42,8 +47,11 @@ def find_assignments(run, key):
     ],
 )
 def test_relay_that_fills_later_is_not_the_cause(run_network, title, direction_count, options):
-    contacts = both_ways("a", "relay", 0, 100)[:direction_count]
-    contacts += [*both_ways("c", "relay", 500, 3000), *both_ways("relay", "b", 1500, 3000)]
+    contacts = make_bidirectional_contacts("a", "relay", 0, 100)[:direction_count]
+    contacts += [
+        *make_bidirectional_contacts("c", "relay", 500, 3000),
+        *make_bidirectional_contacts("relay", "b", 1500, 3000),
+    ]
     flows = [make_flow("a", "b", start=10, lifetime=2000)]
     flows.append(make_flow("c", "b", count=100, size=10_000))
     run = run_network(contacts, flows, storage={"relay": 500_000}, **options)
@@ -57,8 +65,11 @@ def test_relay_that_fills_later_is_not_the_cause(run_network, title, direction_c
     ("block_size", "event"), [(10_000, "refused custody"), (100_000, "relay had no storage for it")]
 )
 def test_refusal_that_the_sender_never_learns_of_is_an_overflow(run_network, block_size, event):
-    contacts = both_ways("a", "relay", 300, 400)[:1]
-    contacts += [*both_ways("c", "relay", 0, 3000), *both_ways("relay", "b", 500, 3000)]
+    contacts = make_bidirectional_contacts("a", "relay", 300, 400)[:1]
+    contacts += [
+        *make_bidirectional_contacts("c", "relay", 0, 3000),
+        *make_bidirectional_contacts("relay", "b", 500, 3000),
+    ]
     flows = [make_flow("a", "b", count=40, size=10_000, lifetime=2000)]
     flows.append(make_flow("c", "b", count=100, size=10_000))
     run = run_network(
@@ -74,7 +85,10 @@ def test_refusal_that_the_sender_never_learns_of_is_an_overflow(run_network, blo
 
 
 def test_overflow_is_not_blamed_on_an_outage_toward_the_source(run_network):
-    contacts = [*both_ways("a", "relay", 0, 3000), *both_ways("relay", "b", 1000, 3000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 0, 3000),
+        *make_bidirectional_contacts("relay", "b", 1000, 3000),
+    ]
     flows = [make_flow("a", "b", start=100, count=100, size=10_000)]
     faults = [make_fault("relay", "a", 10, 50)]
     run = run_network(contacts, flows, storage={"relay": 500_000}, faults=faults)
@@ -86,7 +100,9 @@ def test_overflow_is_not_blamed_on_an_outage_toward_the_source(run_network):
 
 @pytest.mark.parametrize("key", ["block_size", "custody_timeout"])
 def test_remedies_for_loss_on_a_one_way_link_help(run_network, key):
-    contacts = [both_ways("a", "b", start, start + 50)[0] for start in (200, 400, 600)]
+    contacts = [
+        make_bidirectional_contacts("a", "b", start, start + 50)[0] for start in (200, 400, 600)
+    ]
     options = {"faults": [make_fault("a", "b", loss=0.02)], "end": 1000}  # the plan states no loss
     flows = [make_flow("a", "b", count=1000, size=500, interval=0.1, lifetime=800)]
     settings = ["ltp.block_size=20kB", "custody.partial_blocks=false"]
@@ -100,7 +116,7 @@ def test_remedies_for_loss_on_a_one_way_link_help(run_network, key):
 
 
 def test_full_source_with_no_return_route_needs_a_shorter_lifetime(run_network):
-    contacts = both_ways("a", "b", 0, 3000)[:1]
+    contacts = make_bidirectional_contacts("a", "b", 0, 3000)[:1]
     flows = [make_flow("a", "b", count=100, interval=20, lifetime=2000)]
     before = run_network(contacts, flows, storage={"a": 50_000})
     assert get_leading_advice(before).title == "Source storage full at a"
@@ -112,7 +128,9 @@ def test_full_source_with_no_return_route_needs_a_shorter_lifetime(run_network):
 
 
 def test_relay_filled_by_blocks_in_repair_needs_smaller_blocks(run_network):
-    contacts = both_ways("a", "relay", 0, 9000) + both_ways("relay", "b", 0, 9000, 1e6, 300, 0.005)
+    contacts = make_bidirectional_contacts("a", "relay", 0, 9000) + make_bidirectional_contacts(
+        "relay", "b", 0, 9000, 1e6, 300, 0.005
+    )
     flows = [make_flow("a", "b", count=80, size=400_000)]
     storage = {"relay": 4_000_000}
     before = run_network(contacts, flows, storage=storage)
@@ -125,7 +143,10 @@ def test_relay_filled_by_blocks_in_repair_needs_smaller_blocks(run_network):
 
 
 def test_some_candidate_lifetime_suffices_however_late_the_route(run_network):
-    contacts, flows = both_ways("a", "b", 36_170, 37_000), [make_flow("a", "b", lifetime=100)]
+    contacts, flows = (
+        make_bidirectional_contacts("a", "b", 36_170, 37_000),
+        [make_flow("a", "b", lifetime=100)],
+    )
     settings = find_assignments(run_network(contacts, flows), "lifetime")
     assert count_undelivered(run_network(contacts, flows, settings=settings)) == 0
 
@@ -143,7 +164,11 @@ def test_some_candidate_lifetime_suffices_however_late_the_route(run_network):
 )
 def test_departure_from_the_plan_is_not_a_lack_of_planned_capacity(run_network, title, text, fault):
     starts = range(0, 3000, 500)
-    contacts = [row for start in starts for row in both_ways("a", "b", start, start + 100, 1e5)]
+    contacts = [
+        row
+        for start in starts
+        for row in make_bidirectional_contacts("a", "b", start, start + 100, 1e5)
+    ]
     flows = [make_flow("a", "b", count=40, size=100_000, interval=0.1, lifetime=1700)]
     assert count_undelivered(run_network(contacts, flows)) == 0
     findings = list_findings(run_network(contacts, flows, faults=[fault]), 3)
@@ -154,7 +179,9 @@ def test_departure_from_the_plan_is_not_a_lack_of_planned_capacity(run_network, 
 
 @pytest.mark.parametrize("node", ["a", "relay"])
 def test_full_node_names_the_reduced_rate(run_network, node):
-    contacts = both_ways("a", "relay", 0, 3000) + both_ways("relay", "b", 0, 3000)
+    contacts = make_bidirectional_contacts("a", "relay", 0, 3000) + make_bidirectional_contacts(
+        "relay", "b", 0, 3000
+    )
     faults = [make_fault(node, "b" if node == "relay" else "relay", rate=20_000)]
     flows = [make_flow("a", "b", count=100, size=10_000)]
     run = run_network(contacts, flows, storage={node: 500_000}, faults=faults)
@@ -164,7 +191,7 @@ def test_full_node_names_the_reduced_rate(run_network, node):
 
 def test_submission_larger_than_the_destination_has_one_cause(run_network):
     flows = [make_flow("a", "b", count=20, size=100_000, interval=100, lifetime=500)]
-    run = run_network(both_ways("a", "b", 0, 3000), flows, storage={"b": 50_000})
+    run = run_network(make_bidirectional_contacts("a", "b", 0, 3000), flows, storage={"b": 50_000})
     (finding,) = list_findings(run, 3)
     assert finding.advice.title == "Submission larger than the storage of b"
 
@@ -190,7 +217,7 @@ def test_policy_that_forbids_the_timely_route_is_the_cause(tmp_path, link_type, 
 
 
 def test_promptly_repaired_loss_does_not_explain_an_overload(run_network):
-    contacts = both_ways("a", "b", 0, 100, 1e6, 0.1, 0.005)
+    contacts = make_bidirectional_contacts("a", "b", 0, 100, 1e6, 0.1, 0.005)
     flows = [make_flow("a", "b", count=40, size=1_000_000, interval=0.1, lifetime=500)]
     run = run_network(contacts, flows, end=1000, settings=["routing.algorithm=cgr"])
     first, *others = list_findings(run, 9)
@@ -199,7 +226,10 @@ def test_promptly_repaired_loss_does_not_explain_an_overload(run_network):
 
 
 def test_full_store_without_a_loss_is_not_an_overflow(run_network):
-    contacts = [*both_ways("a", "relay", 0, 3000), *both_ways("relay", "b", 1000, 3000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 0, 3000),
+        *make_bidirectional_contacts("relay", "b", 1000, 3000),
+    ]
     flows = [make_flow("a", "b", count=100, size=10_000)]
     run = run_network(contacts, flows, storage={"relay": 500_000})
     assert count_undelivered(run) == 0

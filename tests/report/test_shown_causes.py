@@ -14,7 +14,12 @@ from lighttime.analysis.finished_run import FinishedRun
 from lighttime.plan.constants import BULK, EXPEDITED
 from lighttime.replay import runner, samples
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 from verification import shown_causes
 
 
@@ -25,7 +30,10 @@ def create_network_run(directory, contacts, flows, **options):
 
 def create_relay_run(directory, downlink_rate=1e6, crashes=(("r", 50, 200),), **options):
     """By default, `r` is down for the whole pass in which `a` could send it 200 kB."""
-    contacts = [*both_ways("a", "r", 100, 200), *both_ways("r", "b", 300, 400, downlink_rate)]
+    contacts = [
+        *make_bidirectional_contacts("a", "r", 100, 200),
+        *make_bidirectional_contacts("r", "b", 300, 400, downlink_rate),
+    ]
     flows = [make_flow("a", "b", count=10, size=20_000, lifetime=500)]
     return create_network_run(directory, contacts, flows, crashes=crashes, end=1000, **options)
 
@@ -100,7 +108,9 @@ def test_outage_is_not_the_cause_if_a_later_hop_loses_as_much(tmp_path):
 
 def test_only_the_outage_that_costs_data_is_named(tmp_path):
     starts = range(100, 1700, 200)
-    contacts = [row for start in starts for row in both_ways("a", "b", start, start + 100)]
+    contacts = [
+        row for start in starts for row in make_bidirectional_contacts("a", "b", start, start + 100)
+    ]
     faults = [make_fault("a", "b", start, start + 100) for start in (100, 500, 900, 1300)]
     flows = [make_flow("a", "b", start=850, lifetime=200)]
     cause = find_only_cause(create_network_run(tmp_path, contacts, flows, faults=faults))
@@ -110,7 +120,9 @@ def test_only_the_outage_that_costs_data_is_named(tmp_path):
 
 def test_harmless_outage_between_two_costly_ones_is_not_named(tmp_path):
     starts = range(100, 2100, 400)
-    contacts = [row for start in starts for row in both_ways("a", "b", start, start + 100)]
+    contacts = [
+        row for start in starts for row in make_bidirectional_contacts("a", "b", start, start + 100)
+    ]
     faults = [make_fault("a", "b", start, start + 100) for start in (100, 900, 1700)]
     flows = [make_flow("a", "b", start=start, lifetime=200) for start in (50, 1650)]
     cause = find_only_cause(create_network_run(tmp_path, contacts, flows, faults=faults))
@@ -120,7 +132,9 @@ def test_harmless_outage_between_two_costly_ones_is_not_named(tmp_path):
 
 def test_next_contact_follows_the_outage_that_cost_the_example(tmp_path):
     starts = range(100, 2500, 400)
-    contacts = [row for start in starts for row in both_ways("a", "b", start, start + 100)]
+    contacts = [
+        row for start in starts for row in make_bidirectional_contacts("a", "b", start, start + 100)
+    ]
     faults = [make_fault("a", "b", start, start + 100) for start in (100, 1700)]
     flows = [make_flow("a", "b", start=start, lifetime=200) for start in (50, 60, 1650)]
     run = create_network_run(tmp_path, contacts, flows, faults=faults, acquisition_time=10)
@@ -135,7 +149,9 @@ def test_next_contact_follows_the_outage_that_cost_the_example(tmp_path):
 )
 def test_lost_pass_is_not_the_next_usable_one(tmp_path, pass_count, expected):
     starts = (100, 500, 900)[:pass_count]
-    contacts = [row for start in starts for row in both_ways("a", "b", start, start + 100)]
+    contacts = [
+        row for start in starts for row in make_bidirectional_contacts("a", "b", start, start + 100)
+    ]
     faults = [make_fault("a", "b", start, start + 100) for start in (100, 500)]
     flows = [make_flow("a", "b", start=50, lifetime=200)]
     run = create_network_run(tmp_path, contacts, flows, faults=faults)
@@ -144,8 +160,12 @@ def test_lost_pass_is_not_the_next_usable_one(tmp_path, pass_count, expected):
 
 def test_cause_that_shares_its_gain_states_the_totals_of_its_replay(tmp_path):
     """With enough storage, either relay can carry 500 kB of the 800 kB."""
-    contacts = both_ways("a", "r", 100, 152, 80_000) + both_ways("a", "s", 100, 152, 80_000)
-    contacts += both_ways("r", "b", 300, 400) + both_ways("s", "b", 300, 400)
+    contacts = make_bidirectional_contacts(
+        "a", "r", 100, 152, 80_000
+    ) + make_bidirectional_contacts("a", "s", 100, 152, 80_000)
+    contacts += make_bidirectional_contacts("r", "b", 300, 400) + make_bidirectional_contacts(
+        "s", "b", 300, 400
+    )
     flows = [make_flow("a", "b", count=40, size=20_000, interval=1, lifetime=900)]
 
     def run_with_small_stores(names):
@@ -208,9 +228,15 @@ def test_cause_is_not_called_joint_before_its_replay_alone(tmp_path, monkeypatch
 
 
 def test_sources_that_overload_one_of_two_relays_are_a_routing_cause(tmp_path):
-    contacts = [*both_ways("slow", "b", 1000, 1100, 1e5), *both_ways("fast", "b", 1200, 1300)]
+    contacts = [
+        *make_bidirectional_contacts("slow", "b", 1000, 1100, 1e5),
+        *make_bidirectional_contacts("fast", "b", 1200, 1300),
+    ]
     for source in "ac":
-        contacts += [*both_ways(source, "slow", 100, 200), *both_ways(source, "fast", 300, 400)]
+        contacts += [
+            *make_bidirectional_contacts(source, "slow", 100, 200),
+            *make_bidirectional_contacts(source, "fast", 300, 400),
+        ]
     flows = [make_flow(source, "b", count=10, size=100_000, lifetime=2000) for source in "ac"]
     settings = ["routing.algorithm=sabr"]
     run = create_network_run(tmp_path, contacts, flows, settings=settings, non_transit="ac")
@@ -237,7 +263,7 @@ def test_deadlock_is_not_summarized_as_a_missing_route(tmp_path, algorithm):
     flows = [make_flow(*ends, size=970_000) for ends in ("ab", "ba")]
     run = create_network_run(
         tmp_path,
-        both_ways("a", "b", 100, 3000),
+        make_bidirectional_contacts("a", "b", 100, 3000),
         flows,
         storage=dict.fromkeys("ab", 1_000_000),
         settings=[f"routing.algorithm={algorithm}"],
@@ -249,7 +275,10 @@ def test_deadlock_is_not_summarized_as_a_missing_route(tmp_path, algorithm):
 
 @pytest.mark.parametrize("algorithm", ["balanced", "sabr", "cgr"])
 def test_submission_after_the_last_contact_to_a_full_relay_has_no_route(tmp_path, algorithm):
-    contacts = [*both_ways("a", "r", 0, 500), *both_ways("r", "b", 1000, 1500)]
+    contacts = [
+        *make_bidirectional_contacts("a", "r", 0, 500),
+        *make_bidirectional_contacts("r", "b", 1000, 1500),
+    ]
     flows = [make_flow("a", "b", count=40, size=20_000), make_flow("a", "b", start=600, size=777)]
     settings = [f"routing.algorithm={algorithm}"]
     run = create_network_run(tmp_path, contacts, flows, storage={"r": 300_000}, settings=settings)
@@ -258,7 +287,10 @@ def test_submission_after_the_last_contact_to_a_full_relay_has_no_route(tmp_path
 
 
 def test_contact_that_continues_after_an_outage_is_not_called_the_last(tmp_path):
-    contacts, flows = both_ways("a", "b", 0, 9000)[:1], [make_flow("a", "b", size=100_000)]
+    contacts, flows = (
+        make_bidirectional_contacts("a", "b", 0, 9000)[:1],
+        [make_flow("a", "b", size=100_000)],
+    )
     run = create_network_run(tmp_path, contacts, flows, faults=[make_fault("a", "b", 0, 60)])
     cause = find_only_cause(run)
     assert (cause.title, cause.remedies) == ("Interrupted contact on a->b", [])
@@ -274,7 +306,10 @@ def test_contact_that_continues_after_an_outage_is_not_called_the_last(tmp_path)
     ],
 )
 def test_late_bundle_has_a_cause(tmp_path, title, start, faults):
-    contacts = [*both_ways("a", "b", 0, 100, 1e6, 300), *both_ways("a", "b", 2000, 4000, 1e6, 300)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 100, 1e6, 300),
+        *make_bidirectional_contacts("a", "b", 2000, 4000, 1e6, 300),
+    ]
     flows = [make_flow("a", "b", start=start, size=100_000, lifetime=5000, deadline=1000)]
     run = create_network_run(tmp_path, contacts, flows, faults=faults)
     (finding,) = list_findings(run, 9)
@@ -285,7 +320,7 @@ def test_late_bundle_has_a_cause(tmp_path, title, start, faults):
 
 def test_lateness_behind_an_overload_is_blamed_on_capacity(tmp_path):
     flows = [make_flow("a", "b", count=20, size=50_000, lifetime=5000, deadline=500)]
-    run = create_network_run(tmp_path, both_ways("a", "b", 0, 3000, 8000), flows)
+    run = create_network_run(tmp_path, make_bidirectional_contacts("a", "b", 0, 3000, 8000), flows)
     (finding,) = list_findings(run, 9)
     assert finding.advice.title == "Insufficient contact capacity on a->b"
     assert finding.late_counts == {0: run.summary.late_count}
@@ -294,10 +329,10 @@ def test_lateness_behind_an_overload_is_blamed_on_capacity(tmp_path):
 
 @pytest.mark.parametrize("replay_seconds", [0, 600])
 def test_plan_update_that_removes_the_route_is_the_cause(tmp_path, replay_seconds):
-    early = both_ways("a", "b", 0, 100)
+    early = make_bidirectional_contacts("a", "b", 0, 100)
     run = create_network_run(
         tmp_path,
-        [*early, *both_ways("a", "b", 1000, 1100)],
+        [*early, *make_bidirectional_contacts("a", "b", 1000, 1100)],
         [make_flow("a", "b", start=500)],
         plan_updates=[(300, early)],
     )
@@ -313,7 +348,9 @@ def test_plan_update_that_removes_the_route_is_the_cause(tmp_path, replay_second
 )
 def test_backlog_row_is_timed_from_the_start_of_the_run(tmp_path, age, title, text):
     flows = [make_flow("a", "b", submissions=[(-age, 1000, 3000)], is_backlog=True)]
-    cause = find_only_cause(create_network_run(tmp_path, both_ways("a", "b", 600, 900), flows))
+    cause = find_only_cause(
+        create_network_run(tmp_path, make_bidirectional_contacts("a", "b", 600, 900), flows)
+    )
     assert cause.title == title
     assert text in cause.evidence[0]
 

@@ -7,12 +7,17 @@ from lighttime.emulator.in_process import Simulation
 from lighttime.plan.constants import SECOND
 from tests.support.audit_cases import write_run_directory
 from tests.support.finished_runs import get_block
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def test_page_of_a_stopped_run_has_its_stop_time_and_offered_traffic(tmp_path):
     flows = [make_flow("a", "b", count=10, size=1000, interval=500)]
-    run_config = make_run_config(both_ways("a", "b", 0, 9000), flows)
+    run_config = make_run_config(make_bidirectional_contacts("a", "b", 0, 9000), flows)
     simulation = Simulation(run_config)
     simulation.run_until(1200 * SECOND)
     write_run_directory(tmp_path, run_config, simulation.close())
@@ -28,12 +33,16 @@ def test_page_of_a_stopped_run_has_its_stop_time_and_offered_traffic(tmp_path):
 
 
 def test_page_of_a_stopped_run_omits_what_follows_the_stop(tmp_path):
-    contacts = both_ways("a", "b", 0, 5000) + both_ways("a", "b", 6000, 7000)
-    actual = both_ways("a", "b", 0, 5000) + both_ways("a", "b", 6000, 7000, 1e6, 100)
+    contacts = make_bidirectional_contacts("a", "b", 0, 5000) + make_bidirectional_contacts(
+        "a", "b", 6000, 7000
+    )
+    actual = make_bidirectional_contacts("a", "b", 0, 5000) + make_bidirectional_contacts(
+        "a", "b", 6000, 7000, 1e6, 100
+    )
     run_config = make_run_config(
         contacts,
         [make_flow("a", "b", count=10, interval=500)],
-        actual=actual + both_ways("a", "b", 5400, 5500),
+        actual=actual + make_bidirectional_contacts("a", "b", 5400, 5500),
         faults=[make_fault("a", "b", 1100, 4000), make_fault("b", "a", 1300, 1400)],
         crashes=[("b", 1400, 50)],
         plan_updates=[(1300, contacts)],

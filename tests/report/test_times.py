@@ -22,7 +22,12 @@ from lighttime.scenario.resolve import build_run_config
 from tests.support.commands import capture_command
 from tests.support.finished_runs import add_epoch, create_run, make_lost_contact_run_config
 from tests.support.live_run import start_live_run
-from tests.support.scenarios import both_ways, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 from tests.support.small_networks import make_random_run_config
 
 
@@ -115,8 +120,14 @@ def test_plan_with_an_epoch_shows_only_utc(tmp_path, capsys):
 
 
 def test_route_choice_names_its_reason_and_the_alternative(tmp_path):
-    contacts = [*both_ways("a", "early", 0, 9000), *both_ways("early", "b", 1000, 9000)]
-    contacts += [*both_ways("a", "late", 0, 9000), *both_ways("late", "b", 4600, 9000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "early", 0, 9000),
+        *make_bidirectional_contacts("early", "b", 1000, 9000),
+    ]
+    contacts += [
+        *make_bidirectional_contacts("a", "late", 0, 9000),
+        *make_bidirectional_contacts("late", "b", 4600, 9000),
+    ]
     run = create_run(tmp_path, make_run_config(contacts, [make_flow("a", "b")]))
     first, second = (
         event.text for event in explain_bundle(run, "flow0:0").events if "why:" in event.text
@@ -145,7 +156,7 @@ def test_projection_that_the_next_hop_cannot_achieve_is_omitted(listed_run, arri
 
 def test_storage_of_a_source_counts_from_the_submission(tmp_path):
     flow = make_flow("a", "b", size=1000, count=3, interval=100)
-    run_config = make_run_config(both_ways("a", "b", 3000, 9000), [flow])
+    run_config = make_run_config(make_bidirectional_contacts("a", "b", 3000, 9000), [flow])
     run = create_run(tmp_path, run_config)
     assert run.read_records(schema.ACCEPT, 0).time.max() > 300 * SECOND
     peaks = run.find_peak_storage(0, np.array([10, 20, 150, 250, 2999, 4000, 5000]) * SECOND)
@@ -153,8 +164,8 @@ def test_storage_of_a_source_counts_from_the_submission(tmp_path):
 
 
 def test_live_run_projects_the_arrival(tmp_path, capsys):
-    contacts = [*both_ways("a", "relay", 500_000, 501_000)]
-    contacts += both_ways("relay", "b", 900_000, 901_000, 1e6, 600)
+    contacts = [*make_bidirectional_contacts("a", "relay", 500_000, 501_000)]
+    contacts += make_bidirectional_contacts("relay", "b", 900_000, 901_000, 1e6, 600)
     with start_live_run(
         tmp_path, make_scenario(contacts, [make_flow("a", "b", count=2, interval=0.001)])
     ) as live_run:

@@ -22,7 +22,7 @@ from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.path_bound import compute_path_bound
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 CONTACTS = """from,to,start,end,rate_bps,delay,type
 rover,relay,100,200,1000000,1,uhf
@@ -311,7 +311,7 @@ def test_retry_submissions_leave_headroom_unless_first(tmp_path, sizes, row_coun
         make_flow(*pair, size=size, count=60, interval=0.1, retry=True)
         for pair, size in zip(("ab", "ba"), sizes, strict=True)
     ]
-    contacts = both_ways("a", "b", 1000, 20_000)
+    contacts = make_bidirectional_contacts("a", "b", 1000, 20_000)
     config = make_run_config(contacts, flows, storage={"a": 100_000, "b": 100_000})
     rows = find_backlog(create_run(tmp_path / "run", config), 500 * SECOND).rows
     assert [(rows["node"] == node).sum() for node in "ab"] == row_counts
@@ -331,7 +331,7 @@ def test_waiting_retry_flow_leaves_the_rows_of_other_flows(tmp_path, capsys):
             retry=True,
         ),
     ]
-    contacts = both_ways("a", "b", 7200, 20_000, 2e6)
+    contacts = make_bidirectional_contacts("a", "b", 7200, 20_000, 2e6)
     config = make_run_config(contacts, flows, storage={"a": 10**8}, payload_mode="virtual")
     run = create_run(tmp_path / "run", config)
     rows, _, omitted_count, *_ = find_backlog(run, 7000 * SECOND)
@@ -346,7 +346,7 @@ def test_retry_submission_in_the_reserve_displaces_no_accepted_ones(tmp_path):
         make_flow("a", "b", size=7_000_000, count=14, interval=10, **options),
         make_flow("a", "b", size=40_000, count=150, interval=20, start=300, **options),
     ]
-    contacts = both_ways("a", "b", 5000, 9000, 2e6)
+    contacts = make_bidirectional_contacts("a", "b", 5000, 9000, 2e6)
     config = make_run_config(contacts, flows, storage={"a": 10**8}, payload_mode="virtual")
     rows, _, omitted_count, *_ = find_backlog(create_run(tmp_path / "run", config), 4900 * SECOND)
     assert (len(rows), omitted_count) == (163, 1)

@@ -27,7 +27,7 @@ from tests.support.random_changes import (
     load_random_option,
     make_base,
 )
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 def replay_scenario(scenario, seed):
@@ -89,7 +89,7 @@ def make_passes():
         contact
         for start in range(0, 40_000, 1000)
         for relay in ("b", "c")
-        for contact in both_ways(relay, "d", start, start + 600, 1e6, 1, 0.05)
+        for contact in make_bidirectional_contacts(relay, "d", start, start + 600, 1e6, 1, 0.05)
     ]
     flows = [make_flow("c", "d", count=200, size=100_000, interval=100)]
     return make_scenario(contacts, flows, nodes="abcd", error_model=ERROR_MODEL)
@@ -162,7 +162,10 @@ def test_parallel_link_is_refused_after_plan_time_0():
 
 @pytest.mark.parametrize(("before", "after"), [("balanced", "sabr"), ("cgr", "balanced")])
 def test_next_router_gets_the_products_that_the_first_could_not_send(before, after):
-    contacts = [*both_ways("a", "b", 100, 150), *both_ways("a", "b", 1000, 1050)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 100, 150),
+        *make_bidirectional_contacts("a", "b", 1000, 1050),
+    ]
     flows = [make_flow("a", "b", count=10, size=4_000_000)]
     settings = [f"routing.algorithm={before}", "max_bundle_size=500 kB"]
     base = make_scenario(contacts, flows, settings=settings, end=3000)
@@ -176,7 +179,10 @@ def test_next_router_gets_the_products_that_the_first_could_not_send(before, aft
 
 
 def test_added_short_link_reserves_storage_for_each_block_because_it_has_no_input_buffer():
-    contacts = [*both_ways("a", "c", 0, 10, 1e6, 0.01), *both_ways("b", "c", 0, 10, 1e6, 100)]
+    contacts = [
+        *make_bidirectional_contacts("a", "c", 0, 10, 1e6, 0.01),
+        *make_bidirectional_contacts("b", "c", 0, 10, 1e6, 100),
+    ]
     flows = [make_flow(source, "c", count=1, size=30_000, start=1000) for source in "ab"]
     base = make_scenario(contacts, flows, nodes="abc", end=3000)
     added = [
@@ -201,9 +207,9 @@ def test_added_short_link_reserves_storage_for_each_block_because_it_has_no_inpu
 @pytest.mark.parametrize("crash_times", [(), (800,), (990, 1100)])
 def test_stored_product_leaves_first_once_it_is_expedited(algorithm, relay_pass_start, crash_times):
     """At the branch, the products are at the relay or at their source. One fits in each pass."""
-    contacts = both_ways("a", "b", relay_pass_start, relay_pass_start + 200, 1e6)
+    contacts = make_bidirectional_contacts("a", "b", relay_pass_start, relay_pass_start + 200, 1e6)
     for start in range(2000, 9000, 1000):
-        contacts += both_ways("b", "c", start, start + 100, 1e5)
+        contacts += make_bidirectional_contacts("b", "c", start, start + 100, 1e5)
     flows = [make_flow("a", "c", count=5, size=1_000_000)]
     crashes = [(node, time, 20) for time in crash_times for node in "ab"]
     settings = [f"routing.algorithm={algorithm}", "max_bundle_size=300 kB"]

@@ -12,7 +12,12 @@ from lighttime.plan.constants import SECOND
 from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.reachability import find_flow_warnings
 from lighttime.scenario.resolve import build_run_config
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 
 PLAN_END_S = 600
 
@@ -24,7 +29,9 @@ def make_random_contacts(random):
         start = random.randrange(60)
         while start < PLAN_END_S:
             end = min(PLAN_END_S, start + random.randint(1, 60))
-            contacts += both_ways(*pair, start, end, 1e9, random.choice([0, 1, 5, 20]))
+            contacts += make_bidirectional_contacts(
+                *pair, start, end, 1e9, random.choice([0, 1, 5, 20])
+            )
             start = end + random.randint(1, 120)
     return contacts
 
@@ -111,19 +118,21 @@ def test_long_list_states_a_lower_bound_if_its_searches_are_exhausted(monkeypatc
 @pytest.mark.parametrize(("size", "warning_count"), [(9000, 0), (10_002, 1)])
 def test_serialization_time_counts_against_the_deadline(size, warning_count):
     flow = make_flow("a", "b", size=size, deadline=100)
-    scenario = make_scenario(both_ways("a", "b", 0, 1000, 800, 0), [flow])
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", 0, 1000, 800, 0), [flow])
     assert len(list_warnings(scenario)) == warning_count == 1 - count_on_time(scenario)
 
 
 def test_unsent_green_bytes_count_against_the_deadline():
     flow = make_flow("a", "b", size=100_000, green_size=99_000, deadline=900)
-    scenario = make_scenario(both_ways("a", "b", 0, 20, 8000), [flow], end=1000)
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", 0, 20, 8000), [flow], end=1000)
     assert count_on_time(scenario) == 0
     assert "a can send only 20 kB" in list_warnings(scenario)[0]
 
 
 def test_warning_names_the_planned_routes_since_actual_ones_can_be_faster():
     flow, fault = make_flow("a", "b", deadline=50), make_fault("a", "b", delay=1)
-    scenario = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 100), [flow], faults=[fault])
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 0, 1000, 1e6, 100), [flow], faults=[fault]
+    )
     assert count_on_time(scenario) == 1
     assert "shorter than any planned route" in list_warnings(scenario)[0]

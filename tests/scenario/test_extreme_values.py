@@ -7,7 +7,7 @@ from lighttime.plan.errors import InputError
 from lighttime.scenario.resolve import build_run_config
 from tests.support.commands import run_main
 from tests.support.input_files import PLAN_TITLES, load_scenario_text
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 FLOW = '[[flows]]\nsource = "a"\ndestination = "b"\ncount = 1\n'
 
@@ -26,8 +26,8 @@ def test_warning_about_a_pass_has_its_fractional_time(tmp_path):
 def test_congested_plan_may_have_a_flow_within_one_node():
     contacts = []
     for start in range(0, 43_200, 10_800):
-        contacts += both_ways("a", "relay", start + 1800, start + 2400, 2e6, 0.01)
-        contacts += both_ways("relay", "b", start + 3600, start + 9000, 2e6, 600)
+        contacts += make_bidirectional_contacts("a", "relay", start + 1800, start + 2400, 2e6, 0.01)
+        contacts += make_bidirectional_contacts("relay", "b", start + 3600, start + 9000, 2e6, 600)
     flows = [
         make_flow("a", "b", size=64_000, interval=10, count=1440, lifetime=28_800),
         make_flow("a", "a", size=1000, interval=600, count=24),

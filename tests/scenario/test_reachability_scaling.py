@@ -7,7 +7,7 @@ import pytest
 from lighttime.plan.settings import Settings
 from lighttime.scenario.reachability import find_flow_warnings
 from lighttime.solvers import arrivals, route_index
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 def make_random_plan(random):
@@ -51,7 +51,9 @@ def list_ring_contacts(names):
 
 
 def list_star_contacts(names):
-    return [row for name in names[1:] for row in both_ways(names[0], name, 0, 1000)]
+    return [
+        row for name in names[1:] for row in make_bidirectional_contacts(names[0], name, 0, 1000)
+    ]
 
 
 @pytest.mark.parametrize("list_contacts", [list_ring_contacts, list_star_contacts])

@@ -14,7 +14,13 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.scenario.writer import format_scenario, write_files
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 
 HOPS = [("a", "b"), ("b", "a"), ("b", "c")]
 
@@ -101,7 +107,7 @@ def test_radio_rows_do_not_reveal_a_silent_outage():
 
 def test_settings_duration_and_overlapping_crashes_are_resolved():
     scenario = make_scenario(
-        both_ways("a", "b", 0, 100),
+        make_bidirectional_contacts("a", "b", 0, 100),
         [make_flow("a", "b", count=50)],
         crashes=[("b", 12, 10), ("a", 11, 1), ("b", 10, 5), ("a", 10_000, 1)],
         settings=["flows.flow0.lifetime=7s", "nodes.b.storage=5kB"],
@@ -139,7 +145,9 @@ def test_permanent_link_need_not_cover_the_idle_time_around_the_contacts():
 
 def test_samples_depend_on_the_seed_but_not_on_actual_contacts():
     contacts = [
-        row for start in range(0, 5000, 100) for row in both_ways("a", "b", start, start + 50)
+        row
+        for start in range(0, 5000, 100)
+        for row in make_bidirectional_contacts("a", "b", start, start + 50)
     ]
     scenario = make_scenario(contacts, error_model=ErrorModel(lost=0.2, interrupted=0.2))
     recorded = make_scenario(contacts, actual=[], error_model=scenario.error_model)

@@ -9,12 +9,12 @@ import pytest
 
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 def test_partial_manifest_is_never_visible(tmp_path, monkeypatch):
     """A client that waits for a starting run loads the input as soon as run_config.json exists."""
-    run_config = make_run_config(both_ways("a", "b", 0, 10))
+    run_config = make_run_config(make_bidirectional_contacts("a", "b", 0, 10))
     write_bytes = Path.write_bytes
 
     def write_prefix(path, data):
@@ -31,7 +31,7 @@ def test_partial_manifest_is_never_visible(tmp_path, monkeypatch):
 
 def test_flipped_bit_in_any_file_is_refused(tmp_path):
     flow = make_flow("a", "b", submissions=[(1, 100), (2, 200)])
-    save_run_config(make_run_config(both_ways("a", "b", 0, 10), [flow]), tmp_path)
+    save_run_config(make_run_config(make_bidirectional_contacts("a", "b", 0, 10), [flow]), tmp_path)
     paths = sorted(tmp_path.iterdir())
     assert {"replay.json", "checksums.json", "packed.npy"} < {path.name for path in paths}
     for path in paths:
@@ -47,7 +47,7 @@ def test_flipped_bit_in_any_file_is_refused(tmp_path):
 
 
 def test_only_the_input_of_an_earlier_release_may_lack_checksums(tmp_path):
-    save_run_config(make_run_config(both_ways("a", "b", 0, 10)), tmp_path)
+    save_run_config(make_run_config(make_bidirectional_contacts("a", "b", 0, 10)), tmp_path)
     (tmp_path / "checksums.json").unlink()
     with pytest.raises(InputError, match=r"checksums\.json"):
         load_run_config(tmp_path)
@@ -57,7 +57,7 @@ def test_only_the_input_of_an_earlier_release_may_lack_checksums(tmp_path):
 
 
 def test_threads_never_parse_array_headers_concurrently(tmp_path, monkeypatch):
-    save_run_config(make_run_config(both_ways("a", "b", 0, 10)), tmp_path)
+    save_run_config(make_run_config(make_bidirectional_contacts("a", "b", 0, 10)), tmp_path)
     load_array, parser_lock = np.load, threading.Lock()
 
     def load_exclusively(*arguments, **options):

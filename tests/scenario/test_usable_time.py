@@ -25,7 +25,7 @@ from lighttime.scenario.writer import format_scenario, write_files
 from tests.support import audit_cases
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_fault, make_scenario
 
 HEADER = "from,to,start,end,rate_bps,delay,acquisition_time\n"
 ONE_ANTENNA = {"antennas": {"s": 1}, "acquisition_time": 10}
@@ -70,7 +70,10 @@ ALLOCATIONS = {
         {"a->s": [(10, 600)], "b->s": [(10, 600)]},
     ),
     "two_way_track": (
-        [*both_ways("s", "a", 0, 3600, 8, 900), *both_ways("s", "b", 300, 3900, 8, 900)],
+        [
+            *make_bidirectional_contacts("s", "a", 0, 3600, 8, 900),
+            *make_bidirectional_contacts("s", "b", 300, 3900, 8, 900),
+        ],
         {"s->a": [(10, 3600)], "a->s": [(10, 3600)], "b->s": [(3610, 3900)]},
     ),
     "parallel_links": (

@@ -15,7 +15,7 @@ from lighttime.solvers.capacity import (
     compute_submission_bound,
     describe_bottleneck,
 )
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 NODE_NAMES = "abcd"
 HORIZON = 12
@@ -108,8 +108,10 @@ def test_store_that_fills_repeatedly_is_described_by_its_budget():
 def test_relay_takes_one_store_in_a_pass_shorter_than_its_round_trip(pass_count, size, max_load):
     contacts = []
     for start in range(0, 10_000 * pass_count, 10_000):
-        contacts += both_ways("rover", "relay", start + 1000, start + 1500, 2000, 0)
-        contacts += both_ways("relay", "earth", start, start + 7000, 2000, 600)
+        contacts += make_bidirectional_contacts(
+            "rover", "relay", start + 1000, start + 1500, 2000, 0
+        )
+        contacts += make_bidirectional_contacts("relay", "earth", start, start + 7000, 2000, 600)
     flow = make_flow("rover", "earth", count=pass_count, size=size, interval=10_000)
     plan = make_scenario(contacts, [flow], storage={"relay": 20_000}).plan
     bound = compute_capacity_bound(plan, Settings())

@@ -16,7 +16,12 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers import capacity, path_bound
 from lighttime.solvers.bottleneck import assess_capacity
 from lighttime.solvers.custody_bound import MIN_HEADER_SIZE, compute_custody_bound
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 from tests.support.small_networks import make_random_relay_scenario, make_random_scenario
 
 HOUR_S = 3600
@@ -54,8 +59,10 @@ def make_conjunction(is_planned=True, extra_flows=()):
     """Return 60 h of downlink, with no uplink from 30 to 44 h, which is after the first expiry."""
     contacts, uplink_gap = [], (30 * HOUR_S, 44 * HOUR_S)
     for start in range(0, 60 * HOUR_S, HOUR_S):
-        contacts += both_ways("rover", "orbiter", start, start + 300, 10**6, 0.01)
-        downlink, uplink = both_ways("orbiter", "earth", start, start + 3000, 10**5, 100)
+        contacts += make_bidirectional_contacts("rover", "orbiter", start, start + 300, 10**6, 0.01)
+        downlink, uplink = make_bidirectional_contacts(
+            "orbiter", "earth", start, start + 3000, 10**5, 100
+        )
         is_silent = is_planned and uplink_gap[0] <= start < uplink_gap[1]
         contacts += [downlink] if is_silent else [downlink, uplink]
     flows = [
@@ -97,7 +104,9 @@ def test_commands_that_expire_in_the_conjunction_do_not_hide_its_limit():
 
 def test_store_that_only_unroutable_traffic_fills_is_not_named():
     flows = [make_flow("a", "b", count=100, start=100, lifetime=1000)]
-    scenario = make_scenario(both_ways("a", "b", 0, 10), flows, storage={"a": 50_000}, end=2000)
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 0, 10), flows, storage={"a": 50_000}, end=2000
+    )
     assert assess_scenario(scenario).bottleneck.startswith("no link or store")
 
 
@@ -107,12 +116,16 @@ def test_limit_is_the_source_that_overflows_first(seed, monkeypatch):
     monkeypatch.setattr(capacity, "_MAX_VERTEX_COUNT", 60)
     monkeypatch.setattr(path_bound, "_MAX_FLOW_COUNT", 0)
     random = Random(seed)
-    contacts, flows, storage = both_ways("relay", "hub", 0, 20_000, 10**7, 0.01), [], {}
+    contacts, flows, storage = (
+        make_bidirectional_contacts("relay", "hub", 0, 20_000, 10**7, 0.01),
+        [],
+        {},
+    )
     for index, margin in enumerate(random.sample([1.5, *range(2, 13)], 12)):
         name, period = f"sensor{index}", random.randint(1000, 3000)
         size, interval = random.choice([32, 100, 1000]), random.randint(10, 20)
         for start in range(random.randrange(period // 2), 19_000, period):
-            contacts += both_ways(name, "relay", start, start + 100, 10**5, 0.01)
+            contacts += make_bidirectional_contacts(name, "relay", start, start + 100, 10**5, 0.01)
         flows.append(make_flow(name, "hub", count=10_000 // interval, size=size, interval=interval))
         storage[name] = int(margin * (size + 256) * period / interval)
     scenario = make_scenario(contacts, flows, storage=storage, non_transit=storage)
@@ -155,7 +168,7 @@ def test_no_replay_exceeds_the_bound(make_random, count, min_replay_count):
 
 
 def test_min_header_size_is_that_of_the_smallest_fields():
-    plan = replace(make_scenario(both_ways("a", "b", 0, 10)).plan, epoch_ms=0)
+    plan = replace(make_scenario(make_bidirectional_contacts("a", "b", 0, 10)).plan, epoch_ms=0)
     header = Header(0, 0, 1, 1, 1, 0, 1, 0, 0, 0, 0, 1, 0, 1)
     encoded = BundleEncoder(plan, 0).encode_bundle(header, 0, 0, 0, (), b"x")
     assert len(encoded) == MIN_HEADER_SIZE + 1

@@ -2,7 +2,7 @@
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 HOUR = 3600
 
@@ -12,12 +12,12 @@ def count_late_bundles(planner):
     contacts = [
         contact
         for station, hour in passes
-        for contact in both_ways(
+        for contact in make_bidirectional_contacts(
             "lander", station, hour * HOUR, (hour + 0.5) * HOUR, 4e4, 240, 0.01
         )
     ]
     for station in ("goldstone", "madrid"):
-        contacts += both_ways(station, "ops", 0, 30 * HOUR, 1e8, 0.05)
+        contacts += make_bidirectional_contacts(station, "ops", 0, 30 * HOUR, 1e8, 0.05)
     flow = make_flow("lander", "ops", count=24, size=1_500_000, interval=2700, deadline=9 * HOUR)
     settings = [f"routing.planner={planner}"]
     run_config = make_run_config(contacts, [flow], settings=settings, payload_mode="virtual")

@@ -13,7 +13,7 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers import capacity, path_bound
 from lighttime.solvers.bottleneck import assess_capacity
 from lighttime.solvers.capacity import compute_capacity_bound, describe_bottleneck
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 from tests.support.small_networks import make_random_relay_scenario, make_random_scenario
 
 PLAN_END = 20
@@ -144,7 +144,10 @@ def test_each_bundle_must_arrive_before_its_own_expiry():
 
 
 def test_relay_forwards_one_store_per_round_trip():
-    contacts = [*both_ways("a", "b", 0, 1000, 8000), *both_ways("b", "c", 0, 1000, 8000, 200)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 1000, 8000),
+        *make_bidirectional_contacts("b", "c", 0, 1000, 8000, 200),
+    ]
     flows = [make_flow("a", "c", count=1000)]
     tight, loose = compute_bounds(make_scenario(contacts, flows, storage={"b": 50_000}).plan)
     assert 150_000 <= tight <= 151_000
@@ -185,12 +188,17 @@ def test_no_run_delivers_more_than_the_bound(make_random, count, min_tight_count
 @pytest.mark.parametrize(("retry", "expected"), [(False, 10_000), (True, 50_000)])
 def test_retried_submissions_need_no_storage_until_they_can_leave(retry, expected):
     flows = [make_flow("a", "b", count=50, retry=retry)]
-    plan = make_scenario(both_ways("a", "b", 100, 160, 8000), flows, storage={"a": 10_000}).plan
+    plan = make_scenario(
+        make_bidirectional_contacts("a", "b", 100, 160, 8000), flows, storage={"a": 10_000}
+    ).plan
     assert compute_bounds(plan) == (expected, expected)
 
 
 def test_retry_does_not_enlarge_the_store_for_unconfirmed_or_relayed_copies():
-    contacts = [*both_ways("a", "b", 0, 100, 8000), *both_ways("b", "c", 200, 300, 8000, 200)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 100, 8000),
+        *make_bidirectional_contacts("b", "c", 200, 300, 8000, 200),
+    ]
     flows = [make_flow("a", "c", count=40), make_flow("b", "c", count=40, retry=True)]
     plan = make_scenario(contacts, flows, storage={"b": 10_000}, end=1000).plan
     assert compute_bounds(plan) == (10_000, 10_000)
@@ -256,7 +264,7 @@ def test_stated_multiple_shortens_intervals_as_the_load_option_does(
     lifetime, storage, rate, expected
 ):
     flows = [make_flow("a", "b", count=8, size=10**6, interval=3600, lifetime=lifetime)]
-    contacts = both_ways("a", "b", 0, 36_000, rate, 1)
+    contacts = make_bidirectional_contacts("a", "b", 0, 36_000, rate, 1)
     plan = make_scenario(contacts, flows, storage={"a": storage}).plan
     text = assess_capacity(plan, plan.contacts, Settings()).bottleneck
     assert float(text.split(" at ")[1].split()[0]) == pytest.approx(expected, rel=0.05)
@@ -265,7 +273,9 @@ def test_stated_multiple_shortens_intervals_as_the_load_option_does(
 
 def test_stated_multiple_ignores_added_submissions_without_a_route():
     flows = [make_flow("a", "b", count=1, size=10_000, interval=3600, lifetime=20)]
-    plan = make_scenario(both_ways("a", "b", 0, 10, 40_000, 0), flows, end=3600).plan
+    plan = make_scenario(
+        make_bidirectional_contacts("a", "b", 0, 10, 40_000, 0), flows, end=3600
+    ).plan
     text = assess_capacity(plan, plan.contacts, Settings()).bottleneck
     assert text == (
         "a->b (50 kB), at 5 times the forecast traffic, "

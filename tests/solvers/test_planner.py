@@ -13,7 +13,12 @@ from lighttime.plan.model import SubmissionList
 from lighttime.plan.settings_file import load_settings
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.search.proposals import HopClasses, list_delivery_changes
-from tests.support.scenarios import both_ways, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 
 HOUR, DAY = 3600, 86_400
 ROVERS = [f"rover{index}" for index in range(4)]
@@ -24,12 +29,18 @@ def make_rovers(size=10_000_000, fast_rate=2e6, day_count=1, planner="auto"):
     end = (day_count + 1) * DAY
     contacts = []
     for start in range(0, end, 12 * HOUR):
-        contacts += both_ways("slow", "earth", start, start + 10 * HOUR, 200_000, 900)
-        contacts += both_ways("fast", "earth", start + 9 * HOUR, start + 11 * HOUR, fast_rate, 900)
+        contacts += make_bidirectional_contacts(
+            "slow", "earth", start, start + 10 * HOUR, 200_000, 900
+        )
+        contacts += make_bidirectional_contacts(
+            "fast", "earth", start + 9 * HOUR, start + 11 * HOUR, fast_rate, 900
+        )
     for index, rover in enumerate(ROVERS):
         for start in range(900 * index, end, 4 * HOUR):
-            contacts += both_ways(rover, "slow", start, start + 720, 2e6, 0.01)
-            contacts += both_ways(rover, "fast", start + 7200, start + 7920, 2e6, 0.01)
+            contacts += make_bidirectional_contacts(rover, "slow", start, start + 720, 2e6, 0.01)
+            contacts += make_bidirectional_contacts(
+                rover, "fast", start + 7200, start + 7920, 2e6, 0.01
+            )
     interval = size // 14_000
     files = {"size": size, "interval": interval, "count": day_count * DAY // interval}
     flows = [make_flow(rover, "earth", lifetime=14 * HOUR, **files) for rover in ROVERS]
@@ -97,9 +108,9 @@ def test_window_count_does_not_disable_planning():
 
 def test_no_quota_leads_through_a_node_without_transit():
     contacts = [
-        *both_ways("a", "closed", 0, 1000),
-        *both_ways("closed", "b", 0, 1000),
-        *both_ways("a", "b", 2000, 3000),
+        *make_bidirectional_contacts("a", "closed", 0, 1000),
+        *make_bidirectional_contacts("closed", "b", 0, 1000),
+        *make_bidirectional_contacts("a", "b", 2000, 3000),
     ]
     flows = [make_flow(*nodes, count=50) for nodes in ("ab", ("a", "closed"), ("closed", "b"))]
     settings = ["routing.planner=quotas"]
@@ -121,13 +132,18 @@ def test_setting_selects_the_planner_of_a_dense_forecast(planner, expected):
 @pytest.mark.parametrize(("planner", "expected"), [("auto", []), ("quotas", ["quotas"])])
 def test_uncontended_plan_gets_quotas_only_on_request(planner, expected):
     settings = [f"routing.planner={planner}"]
-    run_config = make_run_config(both_ways("a", "b", 0, 100), [make_flow(*"ab")], settings=settings)
+    run_config = make_run_config(
+        make_bidirectional_contacts("a", "b", 0, 100), [make_flow(*"ab")], settings=settings
+    )
     assert list_planned_tables(run_config) == expected
 
 
 @pytest.mark.parametrize("nodes", ["aa", "ac"], ids=["local", "unreachable"])
 def test_requested_quotas_are_empty_if_no_flow_uses_a_link(nodes):
-    contacts = [*both_ways("a", "b", 0, 100), *both_ways("c", "d", 0, 100)]
+    contacts = [
+        *make_bidirectional_contacts("a", "b", 0, 100),
+        *make_bidirectional_contacts("c", "d", 0, 100),
+    ]
     run_config = make_run_config(contacts, [make_flow(*nodes)], settings=["routing.planner=quotas"])
     assert not run_config.routing_tables["quotas"].size
     assert audit_ledgers(run_config, run_in_process(run_config)).has_passed

@@ -11,11 +11,13 @@ from lighttime.plan.constants import SECOND
 from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers.bottleneck import assess_capacity
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 from tests.support.small_networks import make_random_relay_scenario, make_random_scenario
 
 # The first pass carries 120 kB, and the second 12 MB.
-PASSES = both_ways("a", "b", 0, 120, 8000, 1) + both_ways("a", "b", 1000, 2200, 80_000, 1)
+PASSES = make_bidirectional_contacts("a", "b", 0, 120, 8000, 1) + make_bidirectional_contacts(
+    "a", "b", 1000, 2200, 80_000, 1
+)
 CONDITION = " if submission times stay the same"
 
 
@@ -74,8 +76,12 @@ def test_overload_states_the_multiple_if_thinning_confirms_it():
 
 
 def test_limit_names_no_path_through_a_node_without_transit():
-    contacts = both_ways("lander", "relay", 0, 100) + both_ways("relay", "rover", 200, 300, 8000)
-    contacts += both_ways("rover", "earth", 400, 500) + both_ways("relay", "earth", 900, 2000)
+    contacts = make_bidirectional_contacts("lander", "relay", 0, 100) + make_bidirectional_contacts(
+        "relay", "rover", 200, 300, 8000
+    )
+    contacts += make_bidirectional_contacts(
+        "rover", "earth", 400, 500
+    ) + make_bidirectional_contacts("relay", "earth", 900, 2000)
     flows = [
         make_flow("lander", "earth", size=1_000_000, lifetime=800),
         make_flow("rover", "earth", size=1_250_000),
@@ -87,7 +93,9 @@ def test_limit_names_no_path_through_a_node_without_transit():
 
 @pytest.mark.parametrize(("planned_rate", "planned_size"), [(8000, 100_000), (800_000, 500_000)])
 def test_planned_bound_is_lower_only_if_the_actual_contacts_are_faster(planned_rate, planned_size):
-    planned, actual = (both_ways("a", "b", 0, 100, rate, 0) for rate in (planned_rate, 80_000))
+    planned, actual = (
+        make_bidirectional_contacts("a", "b", 0, 100, rate, 0) for rate in (planned_rate, 80_000)
+    )
     scenario = make_scenario(planned, [make_flow("a", "b", size=500_000)], actual=actual)
     assessment = assess_scenario(scenario)
     assert (assessment.planned_bytes, assessment.actual_bytes) == (planned_size, 500_000)
@@ -105,7 +113,9 @@ def make_random_lists(random):
         start = random.uniform(0, 500)
         while start < 8000:
             end = start + random.choice([100, 600])
-            contacts += both_ways(*ends, start, end, random.choice([2e4, 2e5]), delay)
+            contacts += make_bidirectional_contacts(
+                *ends, start, end, random.choice([2e4, 2e5]), delay
+            )
             start = end + random.uniform(300, 3000)
 
     def draw_row():
@@ -173,8 +183,10 @@ def test_limit_states_its_condition_where_moved_submissions_fit_above_it():
 def test_bound_sees_that_a_large_submission_exceeds_its_pass():
     contacts = []
     for start in range(0, 14_400, 3600):
-        contacts += both_ways("rover", "orbiter", start, start + 600, 1e6, 0.01)
-        contacts += both_ways("orbiter", "earth", start + 1200, start + 2400, 2e5, 300)
+        contacts += make_bidirectional_contacts("rover", "orbiter", start, start + 600, 1e6, 0.01)
+        contacts += make_bidirectional_contacts(
+            "orbiter", "earth", start + 1200, start + 2400, 2e5, 300
+        )
     rows = [(7000, 40_000_000, 3600), (12_000, 1000, 3600)]
     scenario = make_scenario(contacts, [make_flow("rover", "earth", submissions=rows)])
     assert assess_scenario(scenario).planned_bytes < 31_000_000

@@ -7,16 +7,21 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import NEVER, NORMAL, SECOND
 from tests.support.class_plans import ClassPlanner, get_next_hop
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def make_shared_relay(algorithm, count=100, downlink_end=3090, **options):
     contacts = [
-        *both_ways("flexible", "shared", 100, 700),
-        *both_ways("captive", "shared", 1000, 1600),
-        *both_ways("flexible", "late", 2000, 2600),
-        *both_ways("shared", "earth", 3000, downlink_end),
-        *both_ways("late", "earth", 9000, 9600),
+        *make_bidirectional_contacts("flexible", "shared", 100, 700),
+        *make_bidirectional_contacts("captive", "shared", 1000, 1600),
+        *make_bidirectional_contacts("flexible", "late", 2000, 2600),
+        *make_bidirectional_contacts("shared", "earth", 3000, downlink_end),
+        *make_bidirectional_contacts("late", "earth", 9000, 9600),
     ]
     flows = [
         make_flow(node, "earth", count=count, size=100_000) for node in ("flexible", "captive")
@@ -111,13 +116,13 @@ def test_few_submissions_of_several_sources_that_overload_small_relays_get_quota
         *(("s2", "r0", 3300), ("s2", "r0", 5700), ("s3", "r0", 6100)),
     ]
     contacts = [
-        *both_ways("r0", "earth", 1079, 1679, 1e6, 1),
-        *both_ways("r0", "earth", 10_000, 12_500, 1e6, 1),
-        *both_ways("r1", "earth", 4179, 4779, 1e6, 600),
-        *both_ways("r1", "earth", 10_000, 10_600, 1e6, 600),
+        *make_bidirectional_contacts("r0", "earth", 1079, 1679, 1e6, 1),
+        *make_bidirectional_contacts("r0", "earth", 10_000, 12_500, 1e6, 1),
+        *make_bidirectional_contacts("r1", "earth", 4179, 4779, 1e6, 600),
+        *make_bidirectional_contacts("r1", "earth", 10_000, 10_600, 1e6, 600),
     ]
     for source, relay, start in passes:
-        contacts += both_ways(source, relay, start, start + 300)
+        contacts += make_bidirectional_contacts(source, relay, start, start + 300)
     flows = [make_flow(f"s{index}", "earth", count=60, size=10_000) for index in range(4)]
     storage = {"r0": 534_022, "r1": 904_388}
     run_config = make_run_config(contacts, flows, storage=storage, payload_mode="virtual")

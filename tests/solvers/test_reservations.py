@@ -7,16 +7,16 @@ from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.classes import get_traffic_class
 from lighttime.solvers.resources import Store, Submission
 from tests.support.audit_cases import run_and_audit
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 
 def make_shared_contact_run_config():
     """The relay's contact carries one of the flows, and only `a` has another route."""
     contacts = [
-        *both_ways("a", "relay", 0, 100),
-        *both_ways("b", "relay", 200, 300),
-        *both_ways("relay", "earth", 1000, 1025),
-        *both_ways("a", "earth", 3000, 3100),
+        *make_bidirectional_contacts("a", "relay", 0, 100),
+        *make_bidirectional_contacts("b", "relay", 200, 300),
+        *make_bidirectional_contacts("relay", "earth", 1000, 1025),
+        *make_bidirectional_contacts("a", "earth", 3000, 3100),
     ]
     flows = [
         make_flow("a", "earth", count=4, size=500_000, lifetime=3500),
@@ -27,24 +27,36 @@ def make_shared_contact_run_config():
 
 def make_one_way_run_config():
     """No custody signal returns on the earlier route, so its copies would fill the source."""
-    contacts = [("a", "earth", 0, 100), *both_ways("a", "relay", 500, 3000)]
-    contacts += both_ways("relay", "earth", 2500, 3000)
+    contacts = [("a", "earth", 0, 100), *make_bidirectional_contacts("a", "relay", 500, 3000)]
+    contacts += make_bidirectional_contacts("relay", "earth", 2500, 3000)
     flow = make_flow("a", "earth", count=2, size=100_000, interval=1000)
     return make_run_config(contacts, [flow], storage={"a": 180_000}, payload_mode="virtual")
 
 
 def make_small_relay_run_config():
     """The earlier relay has room for the submission, but its admission rule keeps a headroom."""
-    contacts = [*both_ways("a", "small", 0, 100), *both_ways("small", "earth", 500, 600)]
-    contacts += [*both_ways("a", "large", 50, 100), *both_ways("large", "earth", 900, 1000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "small", 0, 100),
+        *make_bidirectional_contacts("small", "earth", 500, 600),
+    ]
+    contacts += [
+        *make_bidirectional_contacts("a", "large", 50, 100),
+        *make_bidirectional_contacts("large", "earth", 900, 1000),
+    ]
     flow = make_flow("a", "earth", size=90_000)
     return make_run_config(contacts, [flow], storage={"small": 104_000}, payload_mode="virtual")
 
 
 def make_early_expedited_run_config():
     """Expedited fragments take the short first contact, although their submission exceeds it."""
-    contacts = [*both_ways("a", "earth", 100, 110), *both_ways("a", "earth", 2000, 2100)]
-    contacts += [*both_ways("a", "relay", 0, 50), *both_ways("relay", "earth", 600, 605)]
+    contacts = [
+        *make_bidirectional_contacts("a", "earth", 100, 110),
+        *make_bidirectional_contacts("a", "earth", 2000, 2100),
+    ]
+    contacts += [
+        *make_bidirectional_contacts("a", "relay", 0, 50),
+        *make_bidirectional_contacts("relay", "earth", 600, 605),
+    ]
     flows = [
         make_flow("a", "earth", size=2_000_000, priority=EXPEDITED),
         make_flow("a", "earth", size=100_000, priority=BULK, lifetime=1000),
@@ -77,7 +89,10 @@ def test_only_reserved_paths_deliver_everything(make_config):
 @pytest.mark.parametrize("count", [1, 200])
 def test_idle_and_overloaded_plans_get_no_reservations(count):
     flow = make_flow("a", "b", count=count, size=100_000, interval=0.1)
-    assert "reservations" not in make_run_config(both_ways("a", "b", 0, 100), [flow]).routing_tables
+    assert (
+        "reservations"
+        not in make_run_config(make_bidirectional_contacts("a", "b", 0, 100), [flow]).routing_tables
+    )
 
 
 def test_free_intervals_exclude_the_times_without_space():

@@ -7,7 +7,12 @@ from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.resources import Margins, Resources, Submission
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 HOUR = 3600
 
@@ -15,12 +20,12 @@ HOUR = 3600
 @pytest.mark.parametrize("priority", [BULK, NORMAL, EXPEDITED])
 def test_track_without_a_prompt_report_is_reserved_for_a_deadline(priority):
     contacts = [
-        *both_ways("rover", "early", HOUR, HOUR + 600, 256_000, 0.01),
-        *both_ways("rover", "late", HOUR, HOUR + 600, 256_000, 0.01),
+        *make_bidirectional_contacts("rover", "early", HOUR, HOUR + 600, 256_000, 0.01),
+        *make_bidirectional_contacts("rover", "late", HOUR, HOUR + 600, 256_000, 0.01),
         # The first track is shorter than the round trip, and neither carries `large`.
-        *both_ways("early", "earth", 2 * HOUR, 2 * HOUR + 600, 32_000, 900),
-        *both_ways("early", "earth", 20 * HOUR, 20 * HOUR + 600, 32_000, 900),
-        *both_ways("late", "earth", 10 * HOUR, 12 * HOUR, 32_000, 900),
+        *make_bidirectional_contacts("early", "earth", 2 * HOUR, 2 * HOUR + 600, 32_000, 900),
+        *make_bidirectional_contacts("early", "earth", 20 * HOUR, 20 * HOUR + 600, 32_000, 900),
+        *make_bidirectional_contacts("late", "earth", 10 * HOUR, 12 * HOUR, 32_000, 900),
     ]
     options = {"lifetime": 24 * HOUR, "priority": priority}
     flows = [
@@ -37,11 +42,11 @@ def test_track_without_a_prompt_report_is_reserved_for_a_deadline(priority):
 @pytest.mark.parametrize(("planner", "routine_count"), [("auto", 0), ("none", 1), ("auto", 1)])
 def test_product_spans_two_passes_for_a_deadline(planner, routine_count):
     contacts = [
-        *both_ways("rover", "early", HOUR, HOUR + 300, 256_000, 0.01),
-        *both_ways("rover", "early", 2 * HOUR, 2 * HOUR + 300, 256_000, 0.01),
-        *both_ways("early", "earth", 3 * HOUR, 5 * HOUR, 256_000, 900),
-        *both_ways("rover", "late", 8 * HOUR, 8 * HOUR + 1200, 256_000, 0.01),
-        *both_ways("late", "earth", 10 * HOUR, 12 * HOUR, 256_000, 900),
+        *make_bidirectional_contacts("rover", "early", HOUR, HOUR + 300, 256_000, 0.01),
+        *make_bidirectional_contacts("rover", "early", 2 * HOUR, 2 * HOUR + 300, 256_000, 0.01),
+        *make_bidirectional_contacts("early", "earth", 3 * HOUR, 5 * HOUR, 256_000, 900),
+        *make_bidirectional_contacts("rover", "late", 8 * HOUR, 8 * HOUR + 1200, 256_000, 0.01),
+        *make_bidirectional_contacts("late", "earth", 10 * HOUR, 12 * HOUR, 256_000, 900),
     ]
     options = {"size": 12_000_000, "lifetime": 24 * HOUR}
     flows = [make_flow("rover", "earth", name="urgent", deadline=6 * HOUR, **options)]
@@ -53,11 +58,13 @@ def test_product_spans_two_passes_for_a_deadline(planner, routine_count):
 def replay_lossy_track(source, seed):
     """Return the summary of four products whose repair would arrive after their deadline."""
     contacts = [
-        *both_ways("rover", "orbiter", HOUR, HOUR + 600, 1_000_000, 0.01),
-        *both_ways("orbiter", "earth", 2 * HOUR, 12 * HOUR, 1_000_000, 900, 0.001),
+        *make_bidirectional_contacts("rover", "orbiter", HOUR, HOUR + 600, 1_000_000, 0.01),
+        *make_bidirectional_contacts(
+            "orbiter", "earth", 2 * HOUR, 12 * HOUR, 1_000_000, 900, 0.001
+        ),
         # The cheapest route does not carry `large`, so the plan gets reservations.
-        *both_ways("lander", "earth", 600, 700, 32_000, 900),
-        *both_ways("lander", "orbiter", HOUR, HOUR + 600, 1_000_000, 0.01),
+        *make_bidirectional_contacts("lander", "earth", 600, 700, 32_000, 900),
+        *make_bidirectional_contacts("lander", "orbiter", HOUR, HOUR + 600, 1_000_000, 0.01),
     ]
     options = {"lifetime": 24 * HOUR}
     flows = [
@@ -84,9 +91,9 @@ def test_rate_change_does_not_end_the_pass_that_a_report_needs(gap, expected_rel
         ("rover", "early", HOUR, HOUR + 600, 32_000, 300),
         ("rover", "early", HOUR + 600 + gap, 3 * HOUR, 16_000, 300),
         ("early", "rover", HOUR, 3 * HOUR, 32_000, 300),
-        *both_ways("early", "earth", 4 * HOUR, 5 * HOUR),
-        *both_ways("rover", "late", 8 * HOUR, 12 * HOUR, 32_000, 300),
-        *both_ways("late", "earth", 12 * HOUR, 13 * HOUR),
+        *make_bidirectional_contacts("early", "earth", 4 * HOUR, 5 * HOUR),
+        *make_bidirectional_contacts("rover", "late", 8 * HOUR, 12 * HOUR, 32_000, 300),
+        *make_bidirectional_contacts("late", "earth", 12 * HOUR, 13 * HOUR),
     ]
     run_config = make_run_config(contacts)
     plan, size = run_config.plan, 1_500_000
@@ -101,10 +108,10 @@ def test_rate_change_does_not_end_the_pass_that_a_report_needs(gap, expected_rel
 def test_airtime_margin_yields_to_a_deadline():
     # The first pass carries all of `urgent` at 90% utilization, and not with the margin.
     contacts = [
-        *both_ways("rover", "early", HOUR, HOUR + 360, 256_000, 0.01),
-        *both_ways("early", "earth", 3 * HOUR, 5 * HOUR, 256_000, 900),
-        *both_ways("rover", "late", 2 * HOUR, 2 * HOUR + 1200, 256_000, 0.01),
-        *both_ways("late", "earth", 10 * HOUR, 12 * HOUR, 256_000, 900),
+        *make_bidirectional_contacts("rover", "early", HOUR, HOUR + 360, 256_000, 0.01),
+        *make_bidirectional_contacts("early", "earth", 3 * HOUR, 5 * HOUR, 256_000, 900),
+        *make_bidirectional_contacts("rover", "late", 2 * HOUR, 2 * HOUR + 1200, 256_000, 0.01),
+        *make_bidirectional_contacts("late", "earth", 10 * HOUR, 12 * HOUR, 256_000, 900),
     ]
     options = {"lifetime": 24 * HOUR}
     flows = [
@@ -120,15 +127,15 @@ def test_airtime_margin_yields_to_a_deadline():
 
 def test_rerouted_bundle_precedes_reserved_ones_that_are_due_later():
     contacts = [
-        *both_ways("rover", "lost", 100, 700, 256_000, 0.01),
-        *both_ways("rover", "relay", 1000, 1600, 1e6, 0.01),
-        *both_ways("lost", "earth", 2000, 2600, 64_000, 10),
-        *both_ways("relay", "earth", 3000, 4000, 32_000, 10),
-        *both_ways("relay", "earth", 20_000, 21_000, 32_000, 10),
+        *make_bidirectional_contacts("rover", "lost", 100, 700, 256_000, 0.01),
+        *make_bidirectional_contacts("rover", "relay", 1000, 1600, 1e6, 0.01),
+        *make_bidirectional_contacts("lost", "earth", 2000, 2600, 64_000, 10),
+        *make_bidirectional_contacts("relay", "earth", 3000, 4000, 32_000, 10),
+        *make_bidirectional_contacts("relay", "earth", 20_000, 21_000, 32_000, 10),
         # The cheapest route of `large` cannot carry it, so the plan gets reservations.
-        *both_ways("probe", "earth", 100, 110, 32_000, 10),
-        *both_ways("probe", "far", 200, 800, 1e6, 0.01),
-        *both_ways("far", "earth", 1000, 1600, 1e6, 10),
+        *make_bidirectional_contacts("probe", "earth", 100, 110, 32_000, 10),
+        *make_bidirectional_contacts("probe", "far", 200, 800, 1e6, 0.01),
+        *make_bidirectional_contacts("far", "earth", 1000, 1600, 1e6, 10),
     ]
     options = {"size": 500_000, "lifetime": 24 * HOUR}
     flows = [
@@ -147,10 +154,16 @@ def test_rerouted_bundle_precedes_reserved_ones_that_are_due_later():
 def test_products_that_each_need_several_passes_are_reserved():
     contacts = []
     for start in range(0, 16 * HOUR, HOUR):
-        contacts += both_ways("rover", "slow", start, start + 600, 2e6, 0.01)
-        contacts += both_ways("rover", "fast", start + 1200, start + 1800, 40_000, 0.01)
-        contacts += both_ways("slow", "earth", start + 600, start + 1200, 20_000, 60)
-        contacts += both_ways("fast", "earth", start + 1800, start + 3000, 1e6, 60)
+        contacts += make_bidirectional_contacts("rover", "slow", start, start + 600, 2e6, 0.01)
+        contacts += make_bidirectional_contacts(
+            "rover", "fast", start + 1200, start + 1800, 40_000, 0.01
+        )
+        contacts += make_bidirectional_contacts(
+            "slow", "earth", start + 600, start + 1200, 20_000, 60
+        )
+        contacts += make_bidirectional_contacts(
+            "fast", "earth", start + 1800, start + 3000, 1e6, 60
+        )
     flows = [make_flow("rover", "earth", count=6, size=5_000_000, interval=600)]
     run_config = make_run_config(contacts, flows, payload_mode="virtual", non_transit=["rover"])
     node, _, sequence, *_ = run_config.routing_tables["reservations"]

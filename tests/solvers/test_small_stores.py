@@ -4,7 +4,7 @@ import pytest
 
 from lighttime.plan.settings import Settings
 from lighttime.solvers.small_stores import list_small_store_warnings
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 @pytest.mark.parametrize(
@@ -19,7 +19,7 @@ from tests.support.scenarios import both_ways, make_flow, make_scenario
 )
 def test_only_an_overfilled_store_on_the_route_is_named(node, storage, count, is_named):
     hops = [("rover", "relay"), ("relay", "earth"), ("relay", "unused")]
-    contacts = [contact for hop in hops for contact in both_ways(*hop, 0, 1000)]
+    contacts = [contact for hop in hops for contact in make_bidirectional_contacts(*hop, 0, 1000)]
     flow = make_flow("rover", "earth", name="images", size=100_000, count=count, interval=1)
     plan = make_scenario(contacts, [flow], storage={node: storage}).plan
     expected = (

@@ -3,7 +3,7 @@ import pytest
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
 from lighttime.solvers.traffic_profile import forecast_storage, sample_routes
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 def sample_plan(contacts, flows):
@@ -29,7 +29,7 @@ def test_route_ignores_a_link_that_opens_after_the_arrival():
 
 
 def test_relay_peak_includes_the_copies_that_await_a_signal():
-    contacts = [*both_ways("a", "b", 0, 2000), ("b", "c", 0, 2000)]
+    contacts = [*make_bidirectional_contacts("a", "b", 0, 2000), ("b", "c", 0, 2000)]
     contacts += [("c", "b", 0, 200), ("c", "b", 700, 2000)]
     forecast = forecast_storage(*sample_plan(contacts, [make_flow("a", "c", count=1000)]))
     source_peak, relay_peak, _ = forecast.peak_bytes

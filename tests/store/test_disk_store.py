@@ -131,7 +131,7 @@ def test_recovered_store_returns_space_without_any_allocation(store, tmp_path):
     position = Workload(1).add_extent(store, 10 << 20, mirrored=True)
     store.close()
     store.recover()
-    store.claim_extent(position, 10 << 20)
+    store.retain_extent(position, 10 << 20)
     store.free_extent(position, 10 << 20)
     store.commit(b"", b"", snapshot=False, wait=True)
     store.close()

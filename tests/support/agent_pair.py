@@ -16,7 +16,7 @@ from lighttime.protocol.ltp.layout import DataTransmission
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.range_vectors import NO_RANGES, create_range
-from tests.support.scenarios import both_ways, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 
 SERVICE = 1
 
@@ -51,7 +51,9 @@ class AgentPair:
 
     def __init__(self, capacities):
         storage = dict(zip("ab", capacities, strict=True))
-        self._config = make_run_config(both_ways("a", "b", 0, 100_000), storage=storage)
+        self._config = make_run_config(
+            make_bidirectional_contacts("a", "b", 0, 100_000), storage=storage
+        )
         self._inboxes = [deque(), deque()]
         self.agents = [self._create_agent(node) for node in (0, 1)]
 
@@ -75,7 +77,7 @@ class AgentPair:
         """Hand over and acknowledge the bundles that have arrived at `node`; return their count."""
         delivery = self.agents[node].delivery
         count = 0
-        while count < max_count and delivery.hand_over(SERVICE):
+        while count < max_count and delivery.move_to_mailbox(SERVICE):
             count += 1
         delivery.acknowledge_bundles(SERVICE, NEVER)
         self.agents[node].finish_event()

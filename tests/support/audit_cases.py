@@ -9,14 +9,22 @@ from lighttime.ledger import schema
 from lighttime.ledger.export import export_ledgers
 from lighttime.plan.constants import BULK, EXPEDITED
 from lighttime.scenario.run_config_files import save_run_config
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 ROVER, RELAY, EARTH = range(3)
 
 
 def make_relay_run_config(flows=None, **options):
     """The relay holds the rover's bundles until its contact with Earth starts at 1000 s."""
-    contacts = [*both_ways("rover", "relay", 0, 900), *both_ways("relay", "earth", 1000, 2000)]
+    contacts = [
+        *make_bidirectional_contacts("rover", "relay", 0, 900),
+        *make_bidirectional_contacts("relay", "earth", 1000, 2000),
+    ]
     if flows is None:
         flows = [make_flow("rover", "earth", count=10, size=20_000, interval=20, lifetime=1500)]
     return make_run_config(contacts, flows, **options)
@@ -40,14 +48,20 @@ def make_full_run_config():
 
 def make_expiry_run_config():
     """The bundles expire at the relay, whose downlink is silently lost."""
-    contacts = [*both_ways("rover", "relay", 0, 2000), *both_ways("relay", "earth", 300, 400)]
+    contacts = [
+        *make_bidirectional_contacts("rover", "relay", 0, 2000),
+        *make_bidirectional_contacts("relay", "earth", 300, 400),
+    ]
     flow = make_flow("rover", "earth", count=10, interval=20, lifetime=600)
     return make_run_config(contacts, [flow], faults=[make_fault("relay", "earth")])
 
 
 def make_priority_run_config():
     """Expedited bundles are submitted while 80 s of bulk data are being transmitted."""
-    contacts = [*both_ways("rover", "relay", 10, 21), *both_ways("rover", "relay", 21, 900)]
+    contacts = [
+        *make_bidirectional_contacts("rover", "relay", 10, 21),
+        *make_bidirectional_contacts("rover", "relay", 21, 900),
+    ]
     flows = [
         make_flow("rover", "relay", count=10, size=1_000_000, interval=0.1, priority=BULK),
         make_flow(
@@ -63,7 +77,9 @@ def make_late_expedited_run_config():
         make_flow("rover", "relay", count=10, size=1_000_000, interval=0.1, priority=BULK),
         make_flow("rover", "relay", size=1000, start=600, priority=EXPEDITED),
     ]
-    return make_run_config(both_ways("rover", "relay", 10, 900), flows, payload_mode="virtual")
+    return make_run_config(
+        make_bidirectional_contacts("rover", "relay", 10, 900), flows, payload_mode="virtual"
+    )
 
 
 def make_duplicate_run_config():
@@ -71,14 +87,20 @@ def make_duplicate_run_config():
     settings = ["timers.policy=fixed", "timers.round_trip=30s", "timers.custody_timeout=100s"]
     flow = make_flow("rover", "relay", count=4, size=20_000)
     return make_run_config(
-        both_ways("rover", "relay", 0, 3000, 1e6, 200), [flow], settings=settings
+        make_bidirectional_contacts("rover", "relay", 0, 3000, 1e6, 200), [flow], settings=settings
     )
 
 
 def make_return_run_config():
     """After an outage, an expedited bundle returns to its source, for which bulk waits too."""
-    contacts = [*both_ways("rover", "relay", 0, 50), *both_ways("relay", "earth", 100, 200)]
-    contacts += [*both_ways("relay", "rover", 1000, 1100), *both_ways("rover", "earth", 2000, 2100)]
+    contacts = [
+        *make_bidirectional_contacts("rover", "relay", 0, 50),
+        *make_bidirectional_contacts("relay", "earth", 100, 200),
+    ]
+    contacts += [
+        *make_bidirectional_contacts("relay", "rover", 1000, 1100),
+        *make_bidirectional_contacts("rover", "earth", 2000, 2100),
+    ]
     flows = [make_flow("rover", "earth", size=100, priority=EXPEDITED)]
     flows.append(make_flow("relay", "rover", size=100, start=60, priority=BULK))
     faults = [make_fault("relay", "earth", 100, 200, announced=True)]
@@ -88,8 +110,8 @@ def make_return_run_config():
 def make_refusal_run_config(size=90_000, lifetime=None, **options):
     """The relay is full when the expedited bundle arrives, and drains before `a` can know."""
     contacts = [
-        *both_ways("a", "relay", 0, 6000, 100_000, 300),
-        *both_ways("relay", "b", 450, 6000, 1e7, 0.1),
+        *make_bidirectional_contacts("a", "relay", 0, 6000, 100_000, 300),
+        *make_bidirectional_contacts("relay", "b", 450, 6000, 1e7, 0.1),
     ]
     flows = [
         make_flow("a", "b", count=150, size=20_000, interval=2, priority=BULK),
@@ -103,7 +125,10 @@ def make_refusal_run_config(size=90_000, lifetime=None, **options):
 
 def make_lost_checkpoint_run_config():
     """A nearly full relay receives 18 kB of a small block, whose checkpoint is lost."""
-    contacts = [*both_ways("rover", "relay", 0, 900), *both_ways("relay", "earth", 1000, 2000)]
+    contacts = [
+        *make_bidirectional_contacts("rover", "relay", 0, 900),
+        *make_bidirectional_contacts("relay", "earth", 1000, 2000),
+    ]
     flows = [
         make_flow("rover", "earth", size=19_000, start=100, priority=EXPEDITED),
         make_flow("relay", "earth", count=400, size=9744, interval=0.1),
@@ -115,7 +140,7 @@ def make_lost_checkpoint_run_config():
 def make_distant_children_run_config():
     """Twelve children send small blocks to a full hub, over long links that lose checkpoints."""
     children = [f"child{index}" for index in range(12)]
-    contacts = both_ways("hub", "earth", 2000, 4000)
+    contacts = make_bidirectional_contacts("hub", "earth", 2000, 4000)
     flows = [make_flow("hub", "earth", count=100, size=9744, interval=0.1)]
     for child in children:
         contacts += [(child, "hub", 0, 4000, 1e6, 100, 0.2), ("hub", child, 0, 4000, 1e6, 100)]
@@ -125,7 +150,10 @@ def make_distant_children_run_config():
 
 def make_handover_run_config():
     """Earth's antenna serves the rover until 160 s, then acquires the relay. Both are saturated."""
-    contacts = [*both_ways("rover", "earth", 0, 100, 1e6, 60), ("relay", "earth", 50, 200, 1e6, 20)]
+    contacts = [
+        *make_bidirectional_contacts("rover", "earth", 0, 100, 1e6, 60),
+        ("relay", "earth", 50, 200, 1e6, 20),
+    ]
     flows = [make_flow(name, "earth", count=20, size=1_000_000) for name in ("rover", "relay")]
     options = {"antennas": {"earth": 1}, "acquisition_time": 10, "payload_mode": "virtual"}
     return make_run_config(contacts, flows, nodes=["rover", "relay"], **options)

@@ -7,7 +7,7 @@ from lighttime.emulator.pattern import generate_payloads
 from lighttime.ledger import schema
 from lighttime.ledger.columns import view_rows
 from lighttime.protocol.custody.recovery import DurableState
-from tests.support.scenarios import both_ways, make_fault, make_flow
+from tests.support.scenarios import make_bidirectional_contacts, make_fault, make_flow
 
 ROUND_S = 1000
 
@@ -75,12 +75,14 @@ def describe_loop_scenario(round_count, crashes=()):
     Node b misses every second pass to d, and its bundles go back through a and c.
     """
     end = round_count * ROUND_S
-    contacts = both_ways("a", "b", 0, end, 1e6, 0.5) + both_ways("a", "c", 0, end, 1e6, 0.5, 0.02)
+    contacts = make_bidirectional_contacts(
+        "a", "b", 0, end, 1e6, 0.5
+    ) + make_bidirectional_contacts("a", "c", 0, end, 1e6, 0.5, 0.02)
     faults = []
     for start in range(0, end, ROUND_S):
-        contacts += both_ways("c", "d", start + 800, start + 900)
+        contacts += make_bidirectional_contacts("c", "d", start + 800, start + 900)
     for start in range(0, end, 3 * ROUND_S):
-        contacts += both_ways("b", "d", start + 600, start + 700)
+        contacts += make_bidirectional_contacts("b", "d", start + 600, start + 700)
         if start % (6 * ROUND_S) == 0:
             window = (start + 590, start + 710)
             faults += [make_fault(*pair, *window, announced=True) for pair in ("bd", "db")]

@@ -9,7 +9,12 @@ from lighttime.analysis.metrics.recorded_outcome import measure_run
 from lighttime.emulator.in_process import run_in_process
 from lighttime.tuner.remedies.replay import list_candidate_changes
 from tests.support.audit_cases import write_run_directory
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def create_run(directory, run_config):
@@ -33,9 +38,9 @@ def add_epoch(run_config):
 def make_lost_contact_run_config(names=("rover", "relay", "earth"), flow="images", lifetime=2000):
     """Return a replay in which bundles 0 to 4 arrive, and 5 to 9 are sent into a lost contact."""
     rover, relay, earth = names
-    contacts = both_ways(rover, relay, 0, 9000)
+    contacts = make_bidirectional_contacts(rover, relay, 0, 9000)
     for start, end in ((420, 480), (1500, 1600), (5000, 8000)):
-        contacts += both_ways(relay, earth, start, end, 1e6, 5)
+        contacts += make_bidirectional_contacts(relay, earth, start, end, 1e6, 5)
     return make_run_config(
         contacts,
         [

@@ -17,7 +17,7 @@ from tests.support.cluster import (
     wait_for_status,
     wait_until,
 )
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 
 PLAN_END = 2_000_000
 TSHARK_ERROR_SEVERITY = str(0x800000)
@@ -25,8 +25,8 @@ TSHARK_ERROR_SEVERITY = str(0x800000)
 
 def make_chain_scenario(loss=0.0, end=PLAN_END, **options):
     """Return the always-connected chain rover (ipn:1), relay (ipn:2), earth (ipn:3)."""
-    contacts = both_ways("rover", "relay", 0, end, 1e8, 0.02)
-    contacts += both_ways("relay", "earth", 0, end, 1e8, 30, loss)
+    contacts = make_bidirectional_contacts("rover", "relay", 0, end, 1e8, 0.02)
+    contacts += make_bidirectional_contacts("relay", "earth", 0, end, 1e8, 30, loss)
     return make_scenario(contacts, end=end, **options)
 
 

@@ -11,7 +11,7 @@ from lighttime.emulator.checkpoints.config import CheckpointConfig
 from lighttime.emulator.context import STATUS_WIDTH, NodeContext
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.lookahead import build_contact_graph
-from lighttime.emulator.sync.scheduler import OPEN_GENERATION, create_schedule, run_scheduler
+from lighttime.emulator.sync.scheduler import OPEN_GENERATION, create_dispatch_state, run_scheduler
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.sync.table import GENERATION, SyncTable
 from lighttime.store.disk import DiskStore
@@ -25,7 +25,7 @@ class LocalNodes:
         self._directory = directory
         self._resources = resources
         self._create_store = create_store
-        self._schedule = create_schedule(self.table, self.nodes)
+        self._schedule = create_dispatch_state(self.table, self.nodes)
         self._graph = build_contact_graph(run_config, np.ones(len(self.nodes), bool))
         self._socket = resources.enter_context(self.table.open_wake_socket(len(self.nodes)))
         self.contexts = {}

@@ -9,7 +9,7 @@ from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.archives import extract_archive
 from tests.support.cluster import find_local_hosts, wait_for_status, wait_until
-from tests.support.scenarios import both_ways, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 
 ARCHIVE_PATH = Path(__file__).parents[1] / "cluster/data/interrupted-mirrored-runs.tar.xz"
 
@@ -43,7 +43,9 @@ class Cluster:
 
     def start_run(self, names, *options):
         self.start_daemons(*names)
-        scenario = make_scenario(both_ways("rover", "earth", 900_000, 10**6, 1e5, 1), end=10**6)
+        scenario = make_scenario(
+            make_bidirectional_contacts("rover", "earth", 900_000, 10**6, 1e5, 1), end=10**6
+        )
         write_files(self.testbed.directory / "scenario", format_scenario(scenario))
         if names:
             options += ("--hosts", self.write_hosts_file(names))

@@ -7,16 +7,21 @@ from lighttime.plan.constants import BULK, EXPEDITED, SECOND
 from lighttime.plan.model import Policy
 from tests.support.audit_cases import make_priority_run_config, make_refusal_run_config
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def make_split_run_config():
     """An expedited submission is divided between two orbiters, while bulk flows to the second."""
     contacts = [
-        *both_ways("earth", "orbiter2", 0, 7200, 256_000, 610),
-        *both_ways("earth", "orbiter1", 0, 7200, 256_000, 600),
-        *both_ways("orbiter2", "rover", 0, 7200, 2e6, 0.01),
-        *both_ways("orbiter1", "rover", 0, 7200, 2e6, 0.01),
+        *make_bidirectional_contacts("earth", "orbiter2", 0, 7200, 256_000, 610),
+        *make_bidirectional_contacts("earth", "orbiter1", 0, 7200, 256_000, 600),
+        *make_bidirectional_contacts("orbiter2", "rover", 0, 7200, 2e6, 0.01),
+        *make_bidirectional_contacts("orbiter1", "rover", 0, 7200, 2e6, 0.01),
     ]
     flows = [
         make_flow("earth", "orbiter2", count=1000, size=10_000, interval=0.001, priority=BULK),
@@ -28,11 +33,11 @@ def make_split_run_config():
 def make_detour_run_config(is_booked=True):
     """A full orbiter declines an expedited bundle, and drains long before its detour opens."""
     contacts = [
-        *both_ways("rover", "orbiter1", 0, 36_000, 2e6, 0.01),
-        *both_ways("orbiter1", "earth", 0, 36_000, 2e6, 240),
-        *both_ways("orbiter1", "lander", 1700, 36_000, 2e6, 0.01),
-        *both_ways("rover", "orbiter2", 3000, 36_000, 2e6, 0.01),
-        *both_ways("orbiter2", "earth", 0, 36_000, 2e6, 240),
+        *make_bidirectional_contacts("rover", "orbiter1", 0, 36_000, 2e6, 0.01),
+        *make_bidirectional_contacts("orbiter1", "earth", 0, 36_000, 2e6, 240),
+        *make_bidirectional_contacts("orbiter1", "lander", 1700, 36_000, 2e6, 0.01),
+        *make_bidirectional_contacts("rover", "orbiter2", 3000, 36_000, 2e6, 0.01),
+        *make_bidirectional_contacts("orbiter2", "earth", 0, 36_000, 2e6, 240),
     ]
     # A detour that takes over half of `lifetime` is booked, and the ledger names it first.
     options = {"lifetime": 4000} if is_booked else {}
@@ -81,8 +86,8 @@ def make_policy_run_config():
 def make_eviction_run_config(non_transit=("lander",)):
     """The orbiter and Earth hold large submissions for each other, beside a lander with space."""
     contacts = [
-        *both_ways("lander", "orbiter", 100, 20_000, 1e6, 0),
-        *both_ways("orbiter", "earth", 100, 20_000, 1e6, 20),
+        *make_bidirectional_contacts("lander", "orbiter", 100, 20_000, 1e6, 0),
+        *make_bidirectional_contacts("orbiter", "earth", 100, 20_000, 1e6, 20),
     ]
     flows = [
         make_flow("earth", "orbiter", size=76_130, priority=BULK),

@@ -1,7 +1,10 @@
 """Builders for small scenarios. Times are in seconds and nodes are named by strings.
 
 run_config = make_run_config(
-    contacts=[*both_ways("rover", "relay", 0, 600), ("relay", "earth", 900, 1500, 2e6, 240)],
+    contacts=[
+        *make_bidirectional_contacts("rover", "relay", 0, 600),
+        ("relay", "earth", 900, 1500, 2e6, 240),
+    ],
     flows=[make_flow("rover", "earth", count=10, size=64_000)],
     faults=[make_fault("rover", "relay", 100, 200)],
     crashes=[("relay", 700, 30)],
@@ -40,7 +43,7 @@ def to_nanoseconds(seconds):
     return NEVER if seconds is None else round(seconds * SECOND)
 
 
-def both_ways(first, second, *values):
+def make_bidirectional_contacts(first, second, *values):
     """Return a contact tuple for each direction between two nodes."""
     return [(first, second, *values), (second, first, *values)]
 

@@ -3,14 +3,19 @@
 from itertools import combinations
 
 from lighttime.scenario.resolve import build_run_config
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 
 END = 12_000
 
 
 def _make_contacts(random, first, second):
     if random.random() < 0.3:
-        return both_ways(first, second, 0, END, 1e7, 0.15)
+        return make_bidirectional_contacts(first, second, 0, END, 1e7, 0.15)
     contacts = []
     delay = random.choice([0.01, 1, 200])
     loss = random.choice([0, 0.01, 0.1])
@@ -18,7 +23,7 @@ def _make_contacts(random, first, second):
     while start < END - 1000:
         end = start + random.uniform(20, 600)
         rate = random.choice([5e4, 1e6])
-        contacts += both_ways(
+        contacts += make_bidirectional_contacts(
             first, second, start, end, rate, delay * random.uniform(1, 1.01), loss
         )
         start = end + random.choice([0, random.uniform(10, 1500)])
@@ -66,14 +71,20 @@ def make_random_run_config(random, **options):
 def make_random_relay_scenario(random):
     """Return lossless passes through relays whose stores hold less than a round trip's data."""
     relays = ["relay1", "relay2"][: random.randint(1, 2)]
-    contacts = both_ways(*relays, 0, END, 2e5, 0.1) if relays[1:] and random.random() < 0.3 else []
+    contacts = (
+        make_bidirectional_contacts(*relays, 0, END, 2e5, 0.1)
+        if relays[1:] and random.random() < 0.3
+        else []
+    )
     delay = random.choice([20, 100, 400])
     for relay in relays:
         for ends, hop_delay in ((("rover", relay), 0.01), ((relay, "earth"), delay)):
             start = random.uniform(0, 500)
             while start < END - 1000:
                 end = min(END, start + random.choice([100, 600, 3000]))
-                rows = both_ways(*ends, start, end, random.choice([2e5, 1e6]), hop_delay)
+                rows = make_bidirectional_contacts(
+                    *ends, start, end, random.choice([2e5, 1e6]), hop_delay
+                )
                 contacts += rows[: 1 if random.random() < 0.15 else 2]
                 start = end + random.uniform(0, 1500)
     flows = [

@@ -26,7 +26,7 @@ from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.range_vectors import NO_RANGES, count_members, create_range
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.resolve import resolve_plan
-from tests.support.scenarios import both_ways, make_scenario, to_nanoseconds
+from tests.support.scenarios import make_bidirectional_contacts, make_scenario, to_nanoseconds
 
 SEGMENT_SIZE = 1000
 
@@ -175,7 +175,9 @@ def has_offset(offset):
 def connect_engines(*settings, delay=1):
     """Return a sender and a receiver that a 1 Mbit/s link joins for a day."""
     settings = [f"ltp.segment_size={SEGMENT_SIZE}", *settings]
-    scenario = make_scenario(both_ways("a", "b", 0, 86_400, 1e6, delay), settings=settings)
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 0, 86_400, 1e6, delay), settings=settings
+    )
     sender, receiver = Engine(scenario, 0), Engine(scenario, 1)
     sender.peer, receiver.peer = receiver, sender
     return sender, receiver

@@ -53,7 +53,7 @@ class Workload:
         recovery = store.recover()
         assert recovery.records == self.records
         for position, (content, mirrored) in self.extents.items():
-            store.claim_extent(position, len(content))
+            store.retain_extent(position, len(content))
             if recovery.restored and not mirrored:
                 store.write_payload(position, content, mirrored=False)
             actual = bytearray(len(content))

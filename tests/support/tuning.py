@@ -8,15 +8,19 @@ from lighttime.replay.pools import PoolAllocator
 from lighttime.replay.runner import InlineExecutor, Observer, TrialRunner, create_pool
 from lighttime.replay.samples import SampleModel
 from lighttime.scenario.resolve import build_run_config
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 def make_relay_scenario(loss=0.0, **options):
     """A rover sends 1.2 MB over a relay; each hop has a 100 s pass every 1,000 s."""
     contacts = []
     for start in range(0, 8000, 1000):
-        contacts += both_ways("rover", "relay", start, start + 100, 1e5, 0.01, loss)
-        contacts += both_ways("relay", "earth", start + 300, start + 400, 1e5, 10, loss)
+        contacts += make_bidirectional_contacts(
+            "rover", "relay", start, start + 100, 1e5, 0.01, loss
+        )
+        contacts += make_bidirectional_contacts(
+            "relay", "earth", start + 300, start + 400, 1e5, 10, loss
+        )
     flow = make_flow("rover", "earth", count=30, size=40_000, interval=100, name="science")
     return make_scenario(contacts, [flow], **options)
 

@@ -12,7 +12,12 @@ from lighttime.tuner import session, tuning
 from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.search import validation
 from lighttime.tuner.search.stages import UNKNOWN_GAIN
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 
 REPLAY_SECONDS = 8 * 60
 
@@ -42,7 +47,7 @@ def test_budget_of_five_replays_confirms_the_corrections(
 ):
     monkeypatch.setattr(validation, "VALIDATION_SAMPLE_COUNT", 100)
     monkeypatch.setattr(session, "SEARCH_SAMPLE_COUNT", 16)
-    contacts = both_ways("a", "b", 100, 200, 1e6, 1, 0.01)
+    contacts = make_bidirectional_contacts("a", "b", 100, 200, 1e6, 1, 0.01)
     scenario = make_scenario(contacts, [make_flow("a", "b")])
     start = load_settings(None, ["flows.*.lifetime=10s"])
     clock.get_duration = lambda trial: (

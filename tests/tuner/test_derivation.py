@@ -8,7 +8,7 @@ from lighttime.plan.settings import CustodySettings, Settings
 from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.derived_hops import derive_hop_values
 from lighttime.solvers.derived_profiles import build_hop_profiles
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 from tests.support.tuning import replay_scenario
 
 
@@ -40,8 +40,8 @@ def test_forecast_carries_a_backlog_to_later_contacts():
 
 
 def test_forecast_counts_blocks_that_wait_for_a_repair():
-    contacts = both_ways("a", "b", 100, 200, 1e6, 60, 0.05)
-    contacts += both_ways("a", "b", 1000, 3000, 1e6, 60, 0.05)
+    contacts = make_bidirectional_contacts("a", "b", 100, 200, 1e6, 60, 0.05)
+    contacts += make_bidirectional_contacts("a", "b", 1000, 3000, 1e6, 60, 0.05)
     scenario = make_scenario(contacts, [make_flow("a", "b", count=50, size=100_000)])
     measured = replay_scenario(scenario, None).nodes[1].peak_storage_bytes
     forecast = forecast_traffic(scenario.plan, Settings())

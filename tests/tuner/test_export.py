@@ -19,11 +19,11 @@ from lighttime.tuner.export.ion import export_ion
 from lighttime.tuner.export.model import ExportModel
 from lighttime.tuner.result import TuningOptions
 from lighttime.tuner.tuning import tune_scenario
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 CONTACTS = [
-    *both_ways("a", "relay", 0, 900, 1e6, 1, 0.01),
-    *both_ways("relay", "b", 0, 900, 1e6, 10),
+    *make_bidirectional_contacts("a", "relay", 0, 900, 1e6, 1, 0.01),
+    *make_bidirectional_contacts("relay", "b", 0, 900, 1e6, 10),
 ]
 FLOWS = [
     make_flow("a", "b", size=100, lifetime=600, priority=BULK),
@@ -154,7 +154,7 @@ def test_only_hdtn_flows_share_the_longest_lifetime():
 
 
 def test_flows_have_the_bundle_size_that_fits_their_passes():
-    contacts = both_ways("a", "b", 0, 8, 800_000)
+    contacts = make_bidirectional_contacts("a", "b", 0, 8, 800_000)
     flows = [make_flow("a", "b", size=900_000), make_flow("a", "b", size=1000)]
     rows = read_flows(export_files(export_ion, contacts=contacts, flows=flows))
     assert [row["max_bundle_size"] for row in rows] == ["100000", "1000000"]
@@ -218,7 +218,10 @@ def test_tuner_writes_the_files_that_the_manual_names(tmp_path):
 
 
 def test_hdtn_node_with_a_choice_reroutes_after_each_pass():
-    contacts = [*both_ways("a", "relay", 0, 200), *both_ways("relay", "b", 20, 70)]
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 0, 200),
+        *make_bidirectional_contacts("relay", "b", 20, 70),
+    ]
     files = export_files(export_hdtn, contacts=contacts)
     rows = json.loads(files["contacts.json"])["contacts"]
     (duct,) = [item for item in read_ducts(files, 2, "outduct") if item["name"] == "rerouting"]

@@ -7,7 +7,7 @@ import pytest
 from lighttime.plan.backlog import convert_to_backlog
 from lighttime.plan.constants import EXPEDITED
 from lighttime.tuner.output.text import list_verdicts
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 def read_flow_rows(export_directory):
@@ -18,9 +18,12 @@ def read_flow_rows(export_directory):
 def test_bundles_fit_the_passes_of_a_relay_whose_restriction_is_not_exported(
     tune, tmp_path, target
 ):
-    contacts = [*both_ways("r", "e", 0, 2000, 8e5), *both_ways("a", "e", 2100, 2200, 8e5)]
+    contacts = [
+        *make_bidirectional_contacts("r", "e", 0, 2000, 8e5),
+        *make_bidirectional_contacts("a", "e", 2100, 2200, 8e5),
+    ]
     for start in range(5, 1900, 200):
-        contacts += both_ways("a", "r", start, start + 120, 8000)
+        contacts += make_bidirectional_contacts("a", "r", start, start + 120, 8000)
     flows = [make_flow("a", "e", size=200_000, start=2)]
     sizes = []
     for non_transit in ([], ["r"]):
@@ -45,7 +48,9 @@ def test_simultaneous_flow_must_be_on_time_behind_the_others(
     flows = [make_tied_flow(name, 1000, is_backlog) for name in ("images", "spectra")]
     flows.insert(index, make_tied_flow("alarms", lifetime, is_backlog))
     scenario = make_scenario(
-        both_ways("a", "e", 0, 600, 20_000), flows, settings=["max_bundle_size=20kB"]
+        make_bidirectional_contacts("a", "e", 0, 600, 20_000),
+        flows,
+        settings=["max_bundle_size=20kB"],
     )
     result = tune(scenario, target=target, fixed_keys=["max_bundle_size"])
     assert (result.get_exit_status(), result.validation.has_passed) == (status, True)
@@ -55,7 +60,9 @@ def test_simultaneous_flow_must_be_on_time_behind_the_others(
 def test_ion_sends_a_higher_priority_before_simultaneous_flows(tune):
     flows = [make_tied_flow(name, 1000, is_backlog=True) for name in ("images", "spectra")]
     flows.append(make_tied_flow("alarms", 200, is_backlog=True, priority=EXPEDITED))
-    result = tune(make_scenario(both_ways("a", "e", 0, 600, 20_000), flows), target="ion")
+    result = tune(
+        make_scenario(make_bidirectional_contacts("a", "e", 0, 600, 20_000), flows), target="ion"
+    )
     assert result.get_exit_status() == 0
 
 
@@ -66,7 +73,9 @@ def tune_staggered_flows(tune, target, is_backlog, start, lifetime=85):
     lifetime += 1000 * is_backlog
     flows.insert(0, make_flow("a", "e", name="alarms", size=200_000, lifetime=lifetime, **options))
     scenario = make_scenario(
-        both_ways("a", "e", 40, 150, 64_000), flows, settings=["max_bundle_size=20kB"]
+        make_bidirectional_contacts("a", "e", 40, 150, 64_000),
+        flows,
+        settings=["max_bundle_size=20kB"],
     )
     if is_backlog:
         alarms = scenario.plan.flows[0]
@@ -92,5 +101,7 @@ def test_backlog_with_enough_lead_or_lifetime_passes(tune, target, start, lifeti
 
 def test_reordered_backlogs_survive_a_downtime_at_time_0(tune):
     flows = [make_tied_flow(name, 1000, is_backlog=True) for name in ("images", "spectra")]
-    scenario = make_scenario(both_ways("a", "e", 40, 600, 64_000), flows, crashes=[("a", 0, 10)])
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "e", 40, 600, 64_000), flows, crashes=[("a", 0, 10)]
+    )
     assert tune(scenario, target="ion").get_exit_status() == 0

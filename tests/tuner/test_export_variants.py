@@ -5,20 +5,31 @@ import pytest
 from lighttime.scenario.loader import load_scenario
 from lighttime.tuner.export.submission_order import list_reordered_plans
 from lighttime.tuner.output.text import list_verdicts
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 
 
 def make_early_arrival_scenario(target, is_overtaken):
     """Without the model's waits, `images` reaches the relay before `status` is submitted."""
     if target == "hdtn":
-        contacts = [*both_ways("a", "r", 5, 85, 1e6, 10), *both_ways("r", "e", 1, 135, 64_000)]
+        contacts = [
+            *make_bidirectional_contacts("a", "r", 5, 85, 1e6, 10),
+            *make_bidirectional_contacts("r", "e", 1, 135, 64_000),
+        ]
         start = 52 if is_overtaken else 10
         flows = [
             make_flow("a", "e", name="images", size=400_000),
             make_flow("r", "e", name="status", size=10_000, start=start, lifetime=15),
         ]
         return make_scenario(contacts, flows, settings=["max_bundle_size=20kB"])
-    contacts = [*both_ways("a", "r", 10, 140, 64_000), *both_ways("r", "e", 110, 170, 64_000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "r", 10, 140, 64_000),
+        *make_bidirectional_contacts("r", "e", 110, 170, 64_000),
+    ]
     start = 46 if is_overtaken else 5
     flows = [
         make_flow("a", "e", name="images", size=20_000, count=10, interval=0.5),
@@ -39,10 +50,10 @@ def test_flow_must_be_on_time_behind_transit_data_that_arrives_early(tune, targe
 @pytest.mark.parametrize(("start", "status"), [(0, 3), (105, 0)])
 def test_ion_loses_data_that_arrives_early_in_an_outage(tune, start, status):
     """`patch` makes the model's wait on the first hop outlast the lost pass."""
-    contacts = both_ways("a", "r", 10, 300, 64_000)
+    contacts = make_bidirectional_contacts("a", "r", 10, 300, 64_000)
     contacts += [
-        *both_ways("r", "e", 5, 100, 64_000, 0.1),
-        *both_ways("r", "e", 140, 300, 64_000, 0.1),
+        *make_bidirectional_contacts("r", "e", 5, 100, 64_000, 0.1),
+        *make_bidirectional_contacts("r", "e", 140, 300, 64_000, 0.1),
     ]
     flows = [
         make_flow("a", "e", name="images", size=10_000, count=3, interval=3, start=start),
@@ -58,7 +69,7 @@ def test_tolerated_loss_must_not_overfill_a_store(tune):
         row
         for start in range(0, 400, 80)
         for node, peer, offset in (("a", "r", 5), ("r", "e", 45))
-        for row in both_ways(node, peer, start + offset, start + offset + 35, 2e6)
+        for row in make_bidirectional_contacts(node, peer, start + offset, start + offset + 35, 2e6)
     ]
     flows = [make_flow("a", "e", size=1_000_000, interval=80, count=2)]
 
@@ -76,7 +87,11 @@ def test_tolerated_loss_must_not_overfill_a_store(tune):
 
 
 def test_tolerated_loss_must_be_survived_in_every_order(tune):
-    contacts = [row for start in (5, 105) for row in both_ways("a", "e", start, start + 90, 64_000)]
+    contacts = [
+        row
+        for start in (5, 105)
+        for row in make_bidirectional_contacts("a", "e", start, start + 90, 64_000)
+    ]
     flows = [
         make_flow("a", "e", name="alarms", size=20_000, lifetime=130),
         make_flow("a", "e", name="images", size=300_000),
@@ -122,5 +137,5 @@ def test_tie_after_many_periodic_submissions_is_replayed():
         make_flow("a", "e", name="alarms", size=100, interval=10, count=10_200, lifetime=28),
         make_flow("a", "e", name="images", size=200_000, start=101_001),
     ]
-    plan = make_scenario(both_ways("a", "e", 0, 104_000, 64_000), flows).plan
+    plan = make_scenario(make_bidirectional_contacts("a", "e", 0, 104_000, 64_000), flows).plan
     assert [item.flows[-1].name for item in list_reordered_plans(plan)] == ["alarms"]

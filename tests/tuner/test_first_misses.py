@@ -18,10 +18,16 @@ from lighttime.tuner.search.stages import SettingsSearch
 from lighttime.tuner.trials import processes
 from lighttime.tuner.trials.processes import ProcessDriver, find_first_misses
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 from tests.support.tuning import create_runner
 
-CONTACTS = both_ways("a", "b", 3000, 3010)
+CONTACTS = make_bidirectional_contacts("a", "b", 3000, 3010)
 FLOW = make_flow("a", "b", count=20, size=10_000, interval=20, lifetime=5000)
 
 
@@ -31,7 +37,7 @@ def test_run_stops_after_the_interval_of_its_first_miss(tmp_path, job_count):
     flows = [make_flow("a", "b", lifetime=10)]
     flows.append(make_flow("a", "b", start=30_000, count=63 * 500, interval=60, size=100))
     end = 64 * 30_000
-    run_config = make_run_config(both_ways("a", "b", 100, end), flows, end=end)
+    run_config = make_run_config(make_bidirectional_contacts("a", "b", 100, end), flows, end=end)
     if job_count:
         result = probe_replay(run_config, ReplayLimits(job_count=job_count))
     else:
@@ -67,7 +73,7 @@ def test_run_is_too_slow_once_it_would_need_twice_its_timeout():
 
 
 def test_expired_duplicate_is_no_miss(tmp_path):
-    contacts = both_ways("a", "b", 0, 900)
+    contacts = make_bidirectional_contacts("a", "b", 0, 900)
     flow = make_flow("a", "b", lifetime=500)
     run = create_run(tmp_path, make_run_config(contacts, [flow], faults=[make_fault("b", "a")]))
     assert run.summary.is_fully_delivered

@@ -14,7 +14,7 @@ from lighttime.tuner.export.ion import export_ion, find_max_ion_bundle_size
 from lighttime.tuner.export.model import ExportModel
 from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.search.targets import build_target_config
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 
 def test_ion_bundles_fit_the_contacts_of_a_pass(tune):
@@ -28,14 +28,19 @@ def test_ion_bundles_fit_the_contacts_of_a_pass(tune):
 
 
 def test_ion_destination_number_has_32_bits(tune):
-    scenario = make_scenario(both_ways("a", "e", 0, 400, 8e5, 1), [make_flow("a", "e")])
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "e", 0, 400, 8e5, 1), [make_flow("a", "e")]
+    )
     scenario.plan.nodes[1] = structs.replace(scenario.plan.nodes[1], number=2**32 + 1)
     with pytest.raises(InputError, match="node number above 4294967295"):
         tune(scenario, target="ion")
 
 
 def test_ion_relay_number_has_32_bits(tune):
-    contacts = [*both_ways("a", "r", 0, 400, 8e5, 1), *both_ways("r", "e", 0, 400, 8e5, 1)]
+    contacts = [
+        *make_bidirectional_contacts("a", "r", 0, 400, 8e5, 1),
+        *make_bidirectional_contacts("r", "e", 0, 400, 8e5, 1),
+    ]
     scenario = make_scenario(contacts, [make_flow("a", "e")], nodes="are")
     nodes = scenario.plan.nodes
     nodes[0] = structs.replace(nodes[0], number=2**32)
@@ -49,7 +54,9 @@ def test_ion_relay_number_has_32_bits(tune):
 def test_ion_passes_a_pass_with_rate_steps(tune, tmp_path, size):
     contacts = []
     for step in range(8):
-        contacts += both_ways("a", "e", 15 * step, 15 * step + 15, 100_000 + 1000 * step)
+        contacts += make_bidirectional_contacts(
+            "a", "e", 15 * step, 15 * step + 15, 100_000 + 1000 * step
+        )
     flow = make_flow("a", "e", size=size, count=2, start=2, interval=30)
     result = tune(make_scenario(contacts, [flow]), target="ion")
     assert result.get_exit_status() == 0
@@ -60,7 +67,7 @@ def test_ion_passes_separate_passes_with_bundles_of_several_seconds(tune, tmp_pa
     """ION 4.2.0 delivers 9 of 9, and 2 without the closures."""
     contacts = []
     for start in range(0, 120, 20):
-        contacts += both_ways("a", "e", start, start + 15, 100_000)
+        contacts += make_bidirectional_contacts("a", "e", start, start + 15, 100_000)
     flow = make_flow("a", "e", size=60_000, count=9, start=2, interval=9)
     result = tune(make_scenario(contacts, [flow]), target="ion")
     assert result.get_exit_status() == 0
@@ -94,20 +101,28 @@ def test_ion_starts_no_bundle_that_exceeds_the_rest_of_a_contact(size, rate, per
     contacts = []
     for index in range(3):
         step = 8 * (period == 15 and index == 1)
-        contacts += both_ways("a", "e", index * period, index * period + 15, rate + step)
+        contacts += make_bidirectional_contacts(
+            "a", "e", index * period, index * period + 15, rate + step
+        )
     files = export_scenario(contacts, [make_flow("a", "e", size=size)])
     assert (files["node1/closures.txt"].splitlines(), files["node2/closures.txt"]) == (expected, "")
 
 
 def test_ion_starts_no_block_that_outlasts_its_pass_beside_another_next_hop():
-    contacts = [*both_ways("a", "e", 0, 20, 1e5), *both_ways("a", "r", 30, 50, 1e5)]
-    contacts += both_ways("r", "e", 60, 80, 1e5)
+    contacts = [
+        *make_bidirectional_contacts("a", "e", 0, 20, 1e5),
+        *make_bidirectional_contacts("a", "r", 30, 50, 1e5),
+    ]
+    contacts += make_bidirectional_contacts("r", "e", 60, 80, 1e5)
     files = export_scenario(contacts, [make_flow("a", "e", size=1000)])
     assert files["node1/closures.txt"] == "17 20 0 1 2 12500\n47 50 30 1 3 12500\n"
 
 
 def test_trials_send_nothing_in_the_closed_part_of_a_contact():
-    contacts = [*both_ways("a", "e", 0, 15, 100_000), *both_ways("a", "e", 20, 35, 100_000)]
+    contacts = [
+        *make_bidirectional_contacts("a", "e", 0, 15, 100_000),
+        *make_bidirectional_contacts("a", "e", 20, 35, 100_000),
+    ]
     scenario = make_scenario(
         contacts, [make_flow("a", "e", size=60_000)], settings=["ltp.aggregation_time=1s"]
     )
@@ -140,7 +155,11 @@ def run_script(directory, name, ionadmin):
 
 
 def test_closure_script_revises_each_contact_at_its_time(tmp_path):
-    contacts = [row for start in (0, 20, 40) for row in both_ways("a", "e", start, start + 15, 1e5)]
+    contacts = [
+        row
+        for start in (0, 20, 40)
+        for row in make_bidirectional_contacts("a", "e", start, start + 15, 1e5)
+    ]
     files = export_scenario(contacts, [make_flow("a", "e", size=60_000)])
     write_files(tmp_path, files)
     ionadmin = "echo $((clock - 1000)) $(cat $1) >&2"
@@ -164,11 +183,11 @@ def test_rate_steps_of_a_return_link_do_not_limit_ion_bundles():
 
 def test_ion_routes_are_refreshed_after_each_contact(tmp_path):
     """With a simulated clock, which starts 10 s before the epoch. Each `ionadmin` takes 7 s."""
-    contacts = both_ways("a", "e", 0, 75, 20_000)
+    contacts = make_bidirectional_contacts("a", "e", 0, 75, 20_000)
     for start in 0, 30:
-        contacts += both_ways("a", "relay", start, start + 20)
-        contacts += both_ways("relay", "e", start + 25, start + 45)
-    contacts += both_ways("relay", "b", 0, 47)
+        contacts += make_bidirectional_contacts("a", "relay", start, start + 20)
+        contacts += make_bidirectional_contacts("relay", "e", start + 25, start + 45)
+    contacts += make_bidirectional_contacts("relay", "b", 0, 47)
     scenario = make_scenario(contacts, [make_flow("a", "e")])
     files = export_ion(ExportModel(scenario.plan, scenario.settings)).files
     files["contacts.ionrc"] = files["contacts.ionrc"].replace("@ +0", "@ 1970/01/01-00:16:40")

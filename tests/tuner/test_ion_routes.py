@@ -9,15 +9,18 @@ from lighttime.plan.constants import EXPEDITED
 from lighttime.tuner.export.next_hops import find_static_routes
 from lighttime.tuner.export.start_script import parse_flow_rows
 from lighttime.tuner.output.text import list_verdicts
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 BACKLOG = [make_flow("a", "e", size=10_000, count=60, start=1, interval=0.05)]
 
 
 def list_relay_contacts(relay, offset, has_short_downlink=True):
-    contacts = both_ways("a", relay, offset, offset + 20, 4e5, 1)
-    contacts += both_ways(relay, "e", offset + 30, offset + 40, 1e5, 1) * has_short_downlink
-    return contacts + both_ways(relay, "e", offset + 50, 110, 2e5, 1)
+    contacts = make_bidirectional_contacts("a", relay, offset, offset + 20, 4e5, 1)
+    contacts += (
+        make_bidirectional_contacts(relay, "e", offset + 30, offset + 40, 1e5, 1)
+        * has_short_downlink
+    )
+    return contacts + make_bidirectional_contacts(relay, "e", offset + 50, 110, 2e5, 1)
 
 
 def test_node_with_one_next_hop_has_a_static_route(tune, tmp_path):
@@ -41,8 +44,11 @@ def test_short_downlinks_that_hide_later_ones_fail(tune, has_short_downlink):
 
 def test_slow_direct_link_that_hides_a_faster_relay_fails(tune):
     """ION takes the first usable route in order of the arrival of an empty bundle."""
-    contacts = [*both_ways("a", "e", 0, 400, 8000, 1), *both_ways("a", "r", 0, 400, 8e5, 1)]
-    contacts += both_ways("r", "e", 0, 400, 8e5, 1)
+    contacts = [
+        *make_bidirectional_contacts("a", "e", 0, 400, 8000, 1),
+        *make_bidirectional_contacts("a", "r", 0, 400, 8e5, 1),
+    ]
+    contacts += make_bidirectional_contacts("r", "e", 0, 400, 8e5, 1)
     flows = [make_flow("a", "e", size=10_000, count=20, start=2, deadline=100)]
     result = tune(make_scenario(contacts, flows), target="ion")
     assert (result.get_exit_status(), result.validation.has_passed) == (3, True)
@@ -51,10 +57,10 @@ def test_slow_direct_link_that_hides_a_faster_relay_fails(tune):
 
 def test_slow_direct_link_beside_two_relay_passes_is_accepted(tune):
     """ION 4.2.0 delivers 30 of 30 with `refresh_routes.sh`, and 13 without it."""
-    contacts = both_ways("a", "e", 0, 75, 20_000)
+    contacts = make_bidirectional_contacts("a", "e", 0, 75, 20_000)
     for start in 0, 30:
-        contacts += both_ways("a", "relay", start, start + 20)
-        contacts += both_ways("relay", "e", start + 25, start + 45)
+        contacts += make_bidirectional_contacts("a", "relay", start, start + 20)
+        contacts += make_bidirectional_contacts("relay", "e", start + 25, start + 45)
     flow = make_flow("a", "e", size=50_000, count=30, start=2, interval=1.4)
     assert tune(make_scenario(contacts, [flow]), target="ion").get_exit_status() == 0
 
@@ -85,7 +91,7 @@ def test_flow_with_static_routes_fails_behind_a_routed_flow(tune, has_short_pass
         make_flow("a", "e", name="science", size=10_000, count=40, start=2, interval=0.05),
         make_flow("m", "e", name="status", size=1000, count=3, start=84, interval=2, lifetime=10),
     ]
-    contacts = [contact for row in rows for contact in both_ways(*row, 1)]
+    contacts = [contact for row in rows for contact in make_bidirectional_contacts(*row, 1)]
     result = tune(make_scenario(contacts, flows), target="ion")
     assert result.get_exit_status() == 3 * has_short_pass
     assert ("loses or delays 3 bundles of status" in list_verdicts(result)[0]) == has_short_pass
@@ -101,7 +107,11 @@ def test_queue_that_ends_with_the_next_hops_last_pass_fails(tune, last_rate, cou
         ("r", "e", 6, 46, 100, 3), ("r", "e", 49, 74, 20, 3), ("r", "e", 84, 90, 200, 3),
         ("r", "e", 90, 105, 400, 3), ("r", "e", 105, 111, 200, 3),
     ]  # fmt: skip
-    contacts = [item for *row, rate, delay in rows for item in both_ways(*row, 1000 * rate, delay)]
+    contacts = [
+        item
+        for *row, rate, delay in rows
+        for item in make_bidirectional_contacts(*row, 1000 * rate, delay)
+    ]
     flows = [
         make_flow("a", "e", name="f0", size=8000, count=count, start=12, interval=0.4),
         make_flow(
@@ -116,8 +126,11 @@ def test_queue_that_ends_with_the_next_hops_last_pass_fails(tune, last_rate, cou
 
 def test_row_lifetimes_that_exclude_a_slow_route_are_exported(tune, tmp_path):
     """With 115 s for all, ION takes the direct link, and the first rows take 32 to 98 s."""
-    contacts = [*both_ways("a", "e", 0, 120, 8000, 1), *both_ways("a", "r", 0, 120, 8e5, 1)]
-    contacts += both_ways("r", "e", 0, 120, 8e5, 1)
+    contacts = [
+        *make_bidirectional_contacts("a", "e", 0, 120, 8000, 1),
+        *make_bidirectional_contacts("a", "r", 0, 120, 8e5, 1),
+    ]
+    contacts += make_bidirectional_contacts("r", "e", 0, 120, 8e5, 1)
     rows = [(2, 30_000, 20), (3, 30_000, 20), (4, 30_000, 19.5), (5, 1000, 115)]
     result = tune(make_scenario(contacts, [make_flow("a", "e", submissions=rows)]), target="ion")
     assert result.get_exit_status() == 0

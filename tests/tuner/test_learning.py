@@ -9,7 +9,12 @@ from lighttime.replay.samples import Sample
 from lighttime.scenario.conditions import LinkFault
 from lighttime.tuner.learning.corrections import _differs_significantly, learn_from_runs
 from lighttime.tuner.learning.runs import measure_pilot_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 from tests.support.tuning import make_relay_scenario
 
 
@@ -66,14 +71,18 @@ def test_silent_outages_are_classified_per_class_of_link_and_repeated():
 
 
 def test_run_without_transmissions_changes_nothing():
-    scenario = make_scenario(both_ways("a", "b", 0, 10), [make_flow("a", "b", start=20)])
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 0, 10), [make_flow("a", "b", start=20)]
+    )
     model, findings = learn_from_scenario(scenario)
     assert findings.contradictions == []
     assert not model.is_random()
 
 
 def test_run_of_another_network_is_refused():
-    run = measure_pilot_run(make_scenario(both_ways("a", "b", 0, 100), [make_flow("a", "b")]))
+    run = measure_pilot_run(
+        make_scenario(make_bidirectional_contacts("a", "b", 0, 100), [make_flow("a", "b")])
+    )
     with pytest.raises(ValueError, match="shares no link"):
         learn_from_runs(make_relay_scenario(), [run])
 
@@ -82,7 +91,7 @@ def test_run_of_another_network_is_refused():
 def test_few_losses_or_a_short_outage_do_not_change_the_loss_rate(seed):
     faults = [make_fault("a", "b", delay=1350), make_fault("b", "a", delay=1350)]
     scenario = make_scenario(
-        both_ways("a", "b", 0, 20_000, 2e6, 300, 1e-4),
+        make_bidirectional_contacts("a", "b", 0, 20_000, 2e6, 300, 1e-4),
         [make_flow("a", "b", count=50, size=1_000_000)],
         faults=[*faults, make_fault("a", "b", 100, 101)],
         seed=seed,
@@ -101,7 +110,11 @@ def test_one_lost_report_is_no_evidence_of_a_higher_loss_rate():
 def test_scripted_loss_in_one_pass_is_no_random_damage():
     starts = range(0, 6000, 1000)
     scenario = make_scenario(
-        [row for start in starts for row in both_ways("a", "b", start, start + 100)],
+        [
+            row
+            for start in starts
+            for row in make_bidirectional_contacts("a", "b", start, start + 100)
+        ],
         [make_flow("a", "b", count=6, interval=1000, size=2_000_000)],
         faults=[make_fault("a", "b", 2000, 2100, loss=0.3)],
     )

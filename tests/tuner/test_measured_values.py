@@ -15,13 +15,22 @@ from lighttime.tuner.learning.corrections import learn_from_runs
 from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
 from lighttime.tuner.output.text import list_verdicts
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 
 STARTS = (60, 420, 780)
 
 
 def list_contacts(rate=100_000, delay=5, starts=STARTS):
-    return [row for start in starts for row in both_ways("a", "b", start, start + 60, rate, delay)]
+    return [
+        row
+        for start in starts
+        for row in make_bidirectional_contacts("a", "b", start, start + 60, rate, delay)
+    ]
 
 
 def make_downlink(contacts=None, **options):
@@ -84,7 +93,9 @@ def test_measured_outage_keeps_its_time_in_a_continuation(tmp_path, run_start, s
 
 @pytest.mark.parametrize("start", [99, 120])
 def test_pass_of_several_rows_is_compared_row_by_row(start):
-    contacts = both_ways("a", "b", 0, 100, 4e5, 1) + both_ways("a", "b", 100, 200, 1e5, 5)
+    contacts = make_bidirectional_contacts("a", "b", 0, 100, 4e5, 1) + make_bidirectional_contacts(
+        "a", "b", 100, 200, 1e5, 5
+    )
     scenario = make_scenario(contacts, [make_flow("a", "b", start=start, size=500_000)])
     assert learn_from_scenario(scenario, scenario)[1] == []
 
@@ -144,8 +155,10 @@ def test_miss_under_the_measured_outages_is_diagnosed(tune, create_measured_run)
 
 
 def test_tolerated_loss_has_the_measured_rate(tune, create_measured_run):
-    contacts = both_ways("a", "b", 60, 120, 1e5) + both_ways("a", "b", 300, 360, 1e5)
-    contacts += both_ways("a", "b", 600, 660, 1e5)
+    contacts = make_bidirectional_contacts("a", "b", 60, 120, 1e5) + make_bidirectional_contacts(
+        "a", "b", 300, 360, 1e5
+    )
+    contacts += make_bidirectional_contacts("a", "b", 600, 660, 1e5)
     flows = [make_flow("a", "b", count=20, size=30_000)]
     scenario = make_scenario(contacts, flows)
     measured = make_scenario(contacts, flows, faults=[make_fault("a", "b", rate=35_000)])

@@ -25,7 +25,13 @@ from lighttime.tuner.remedies import replay, sizes
 from lighttime.tuner.remedies.pass_requests import PassRequests
 from lighttime.tuner.remedies.reduction import EXTENSION_GROUP, reduce_remedy
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 from tests.support.tuning import replay_scenario
 from verification.minimal_remedies import PlanCheck
 from verification.remedies.plans import PlanFiles, generate_plan
@@ -87,7 +93,9 @@ def test_interrupted_reduction_keeps_its_progress_and_is_not_minimal():
 )
 def test_outcome_has_the_missed_submissions_and_their_hops(monkeypatch, bin_count, last, hops):
     monkeypatch.setattr(missed_traffic, "MAX_BIN_COUNT", bin_count)
-    contacts = both_ways("a", "b", 0, 2000) + both_ways("b", "c", 0, 2000)
+    contacts = make_bidirectional_contacts("a", "b", 0, 2000) + make_bidirectional_contacts(
+        "b", "c", 0, 2000
+    )
     flow = make_flow("a", "c", count=10, interval=100, lifetime=90)
     faults = [make_fault("a", "b", start, start + 95) for start in (300, 400)]
     run_config = make_run_config(contacts, [flow], faults=faults)
@@ -101,7 +109,7 @@ def make_late_product_scenario():
         row
         for index, rover in enumerate(["busy1", "busy2", "quiet"])
         for start in range(index * 200, 20_000, 1000)
-        for row in both_ways(rover, "earth", start, start + 100, 16_000)
+        for row in make_bidirectional_contacts(rover, "earth", start, start + 100, 16_000)
     ]
     flows = [
         make_flow(rover, "earth", count=15, size=100_000, interval=1000, lifetime=9000)
@@ -124,7 +132,9 @@ def test_tune_requests_one_pass_on_the_route_of_the_late_product(tune):
 
 
 def test_pass_shorter_than_the_round_trip_is_extended_to_permit_a_repair(advise):
-    contacts = both_ways("a", "b", 0, 100, 1e5, 100) + both_ways("a", "b", 3000, 3500, 1e5, 100)
+    contacts = make_bidirectional_contacts(
+        "a", "b", 0, 100, 1e5, 100
+    ) + make_bidirectional_contacts("a", "b", 3000, 3500, 1e5, 100)
     flow = make_flow("a", "b", size=500_000, deadline=1000)
     _, text = advise(make_scenario(contacts, [flow], faults=[make_fault("a", "b", 20, 21)]))
     assert "Best: extend the pass a<->b at 0 s by 4 min 10 s." in text
@@ -138,7 +148,11 @@ def test_budget_that_ends_during_the_reduction_is_stated(tune, advise, monkeypat
         monkeypatch.setattr(
             module, "reduce_remedy", lambda changes, _: reduce_remedy(changes, raise_timeout)
         )
-    contacts = [row for start in (0, 1000, 2000) for row in both_ways("a", "b", start, start + 10)]
+    contacts = [
+        row
+        for start in (0, 1000, 2000)
+        for row in make_bidirectional_contacts("a", "b", start, start + 10)
+    ]
     scenario = make_scenario(contacts, [make_flow("a", "b", count=6, size=900_000)], end=2100)
     assert "The budget ended before the advice was reduced" in advise(scenario)[1]
     (line,) = (line for line in list_verdicts(tune(scenario)) if "extended-passes" in line)
@@ -147,7 +161,9 @@ def test_budget_that_ends_during_the_reduction_is_stated(tune, advise, monkeypat
 
 def make_deadline_scenario():
     """The first pass fits one product, and `routine` is queued first. `cgr` ignores deadlines."""
-    contacts = both_ways("a", "b", 100, 160, 256_000) + both_ways("a", "b", 4000, 4060, 256_000)
+    contacts = make_bidirectional_contacts(
+        "a", "b", 100, 160, 256_000
+    ) + make_bidirectional_contacts("a", "b", 4000, 4060, 256_000)
     options = {"size": 1_200_000, "lifetime": 40_000}
     flows = [make_flow("a", "b", name="routine", **options)]
     flows.append(make_flow("a", "b", name="decisional", start=10, deadline=700, **options))
@@ -179,7 +195,7 @@ def test_setting_that_delivers_is_found_before_any_plan_change(tune, advise, sce
 @pytest.mark.parametrize(("size", "expected"), [(10_000_000, "10 MB"), (14_000, "5.6 kB")])
 def test_candidates_include_whole_submissions_and_the_smallest_fragments(size, expected):
     run_config = make_run_config(
-        both_ways("a", "b", 90, 99), [make_flow("a", "b", size=size, lifetime=9)]
+        make_bidirectional_contacts("a", "b", 90, 99), [make_flow("a", "b", size=size, lifetime=9)]
     )
     outcome = measure_replay(run_config, ReplayLimits()).outcome
     candidates = replay.list_candidate_changes(run_config, outcome)
@@ -201,7 +217,9 @@ def test_deferral_makes_room_for_the_traffic_that_missed(tune, tmp_path):
 
 
 def test_corrections_and_budgets_that_do_not_help_are_dropped(advise):
-    contacts = both_ways("a", "b", 500, 900) + both_ways("other", "b", 500, 900)
+    contacts = make_bidirectional_contacts("a", "b", 500, 900) + make_bidirectional_contacts(
+        "other", "b", 500, 900
+    )
     flows = [make_flow("a", "b", count=30), make_flow("other", "b", count=15)]
     settings = ["timers.policy=fixed", "routing.algorithm=cgr", "timers.margin=3s"]
     storage = {"a": 30_000, "other": 30_000}
@@ -230,7 +248,11 @@ def test_request_holds_where_a_fault_names_a_pass(tune, tmp_path, fault):
 
 
 def test_remedy_for_the_scenario_itself_is_written_if_other_samples_need_more(tune, tmp_path):
-    contacts = [row for start in (100, 1000) for row in both_ways("a", "b", start, start + 10)]
+    contacts = [
+        row
+        for start in (100, 1000)
+        for row in make_bidirectional_contacts("a", "b", start, start + 10)
+    ]
     flow = make_flow("a", "b", count=2, size=900_000, deadline=500)
     scenario = make_scenario(contacts, [flow], error_model=ErrorModel(lost=0.5), seed=1)
     diagnosis = tune(scenario).diagnosis
@@ -244,12 +266,18 @@ def test_remedy_for_the_scenario_itself_is_written_if_other_samples_need_more(tu
 def test_best_advice_delivers_everything_even_if_the_last_bundle_is_a_small_gain(advise):
     flows = [make_flow("a", "b", count=100, interval=1, lifetime=500, deadline=500)]
     flows.append(make_flow("a", "b", lifetime=200, deadline=200))
-    report, _ = advise(make_scenario(both_ways("a", "b", 900, 1000), flows, end=9000))
+    report, _ = advise(
+        make_scenario(make_bidirectional_contacts("a", "b", 900, 1000), flows, end=9000)
+    )
     assert report.best_settings.undelivered_bytes == 0
 
 
 def test_submissions_that_expire_in_a_lost_pass_are_proved_impossible(tune):
-    contacts = [row for start in (400, 900, 1400) for row in both_ways("a", "b", start, start + 50)]
+    contacts = [
+        row
+        for start in (400, 900, 1400)
+        for row in make_bidirectional_contacts("a", "b", start, start + 50)
+    ]
     flows = [make_flow("a", "b", count=14, interval=100, lifetime=600)]
     faults = [make_fault("a", "b", 900, 950)]
     diagnosis = tune(make_scenario(contacts, flows, faults=faults)).diagnosis
@@ -264,7 +292,7 @@ def make_station_files(passes, **flow):
         {"source": source, "destination": destination, "start": start, "end": end}
         | {"rate": 100, "delay": delay, "loss": 0}
         for node, start, end, delay in passes
-        for source, destination in both_ways(node, "earth")
+        for source, destination in make_bidirectional_contacts(node, "earth")
     ]
     flow |= {"name": "images", "source": "mars", "destination": "earth", "count": 1}
     files.tables["flows"] = [flow]
@@ -319,14 +347,18 @@ def test_extension_stays_apart_from_the_next_pass_in_receive_time(tmp_path):
 
 
 def test_ground_link_is_not_extended():
-    contacts = both_ways("a", "station", 100, 200) + both_ways("station", "b", 0, 2990)
+    contacts = make_bidirectional_contacts("a", "station", 100, 200) + make_bidirectional_contacts(
+        "station", "b", 0, 2990
+    )
     flows = [make_flow("a", "b", start=500, lifetime=100)]
     requests = list_extensions(make_scenario(contacts, flows, end=3000))
     assert [item.description.split()[0] for item in requests] == ["a<->station"]
 
 
 def test_request_states_the_antenna_time_that_it_takes():
-    contacts = both_ways("a", "earth", 100, 200, 1e6, 0) + both_ways("b", "earth", 250, 400, 1e6, 0)
+    contacts = make_bidirectional_contacts(
+        "a", "earth", 100, 200, 1e6, 0
+    ) + make_bidirectional_contacts("b", "earth", 250, 400, 1e6, 0)
     flows = [make_flow("a", "earth", size=20_000_000)]
     scenario = make_scenario(contacts, flows, antennas={"earth": 1}, end=1000)
     lines = list_request_lines(scenario, scenario.settings, list_extensions(scenario)[:1])
@@ -334,8 +366,8 @@ def test_request_states_the_antenna_time_that_it_takes():
 
 
 def test_added_time_keeps_the_contacts_that_only_the_first_plan_has():
-    early = both_ways("a", "b", 0, 100)
-    contacts = early + both_ways("a", "b", 1000, 1100, 8000)
+    early = make_bidirectional_contacts("a", "b", 0, 100)
+    contacts = early + make_bidirectional_contacts("a", "b", 1000, 1100, 8000)
     scenario = make_scenario(contacts, plan_updates=[(300, early)], end=2000)
     added = AddedContact(0, 1050 * SECOND, 1150 * SECOND, 0)
     changed = change_scenario(scenario, Change("", added_contacts=(added,)))

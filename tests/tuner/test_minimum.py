@@ -18,7 +18,12 @@ from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.sweep.minimum import choose_next_step
 from lighttime.tuner.sweep.output import build_sweep_page, format_sweep
 from tests.support.commands import capture_command
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 from tests.support.tuning import make_relay_scenario, replay_scenario
 
 
@@ -30,7 +35,9 @@ def sweep_minimum(scenario, directory, key, **options):
 
 def make_store_scenario(**options):
     """`r` must hold 1 MB from 100 s to 500 s. Its downlink has 10 s at 8 Mbit/s."""
-    contacts = both_ways("a", "r", 100, 200, 8e6) + both_ways("r", "b", 500, 510, 8e6)
+    contacts = make_bidirectional_contacts("a", "r", 100, 200, 8e6) + make_bidirectional_contacts(
+        "r", "b", 500, 510, 8e6
+    )
     flow = make_flow("a", "b", count=50, size=20_000, interval=0.001, name="science")
     return make_scenario(contacts, [flow], end=2000, **options)
 
@@ -109,7 +116,7 @@ def test_printed_options_override_more_specific_settings(tmp_path, capsys):
 
 def test_search_for_an_unneeded_store_ends_before_fragments_become_tiny(tmp_path):
     hops = ("a", "r"), ("r", "b"), ("a", "b")
-    contacts = [item for hop in hops for item in both_ways(*hop, 0, 1000, 1e8)]
+    contacts = [item for hop in hops for item in make_bidirectional_contacts(*hop, 0, 1000, 1e8)]
     scenario = make_scenario(contacts, [make_flow("a", "b", count=2, size=10**8)])
     result = sweep_minimum(scenario, tmp_path, "nodes.r.storage")
     assert result.minimums[0].value == pytest.approx(20_000, rel=0.05)
@@ -124,7 +131,7 @@ def test_no_minimum_is_stated_if_the_largest_value_fails(tmp_path):
 
 def test_store_that_cannot_hold_its_backlog_is_refused_without_a_failure(tmp_path):
     flow = make_flow("a", "b", submissions=[(-9000, 500_000, 20_000)], is_backlog=True)
-    scenario = make_scenario(both_ways("a", "b", 100, 200), [flow], end=1000)
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", 100, 200), [flow], end=1000)
     result = sweep_minimum(scenario, tmp_path / "storage", "nodes.a.storage")
     assert (result.failure_count, 500_000 < result.minimums[0].value < 600_000) == (0, True)
     assert " is refused (" in format_sweep(result)

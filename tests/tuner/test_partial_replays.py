@@ -6,9 +6,18 @@ from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.settings_file import load_settings
 from lighttime.replay import runner, simulation
 from lighttime.replay.missed_traffic import PrefixOutcome
-from tests.support.scenarios import both_ways, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 
-CONTACTS = [row for start in range(90, 2000, 100) for row in both_ways("a", "b", start, start + 8)]
+CONTACTS = [
+    row
+    for start in range(90, 2000, 100)
+    for row in make_bidirectional_contacts("a", "b", start, start + 8)
+]
 FLOW = make_flow("a", "b", count=19, interval=100, lifetime=250)
 
 

@@ -17,7 +17,7 @@ from lighttime.tuner.remedies import replay
 from lighttime.tuner.trials.processes import _compute_run_key
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from tests.support.tuning import make_relay_scenario
 
 SOURCE = "from lighttime.emulator.loss import PoissonLoss as FadeLoss\n"
@@ -53,7 +53,9 @@ def install_plugin(tmp_path, monkeypatch):
 
 def make_late_run_config():
     flows = [make_flow("a", "b", lifetime=20)]
-    return make_run_config(both_ways("a", "b", 30, 200), flows, settings=["loss_model=fade"])
+    return make_run_config(
+        make_bidirectional_contacts("a", "b", 30, 200), flows, settings=["loss_model=fade"]
+    )
 
 
 def test_keys_depend_on_the_code_and_the_version_of_a_plugin(install_plugin):

@@ -20,7 +20,12 @@ from lighttime.tuner.search import sizing
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import Limit
 from lighttime.tuner.search.stages import MeasuredChange, SettingsSearch
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
 
 STORM_SETTINGS = ["timers.policy=fixed", "timers.round_trip=1s"]
@@ -31,7 +36,7 @@ def make_products(numbers, deadline=None, **options):
     contacts = [
         contact
         for start in range(0, 20_000, 1000)
-        for contact in both_ways("rover1", "earth", start, start + 100)
+        for contact in make_bidirectional_contacts("rover1", "earth", start, start + 100)
     ]
     flows = [
         make_flow(
@@ -150,8 +155,12 @@ def test_bad_override_is_removed_unless_the_scenario_has_it(tune, tmp_path, is_i
 
 
 def make_two_path_scenario(**options):
-    contacts = both_ways("a", "near", 0, 100) + both_ways("near", "gate", 200, 300)
-    contacts += both_ways("a", "gate", 2000, 2100) + both_ways("gate", "b", 3000, 3100)
+    contacts = make_bidirectional_contacts("a", "near", 0, 100) + make_bidirectional_contacts(
+        "near", "gate", 200, 300
+    )
+    contacts += make_bidirectional_contacts("a", "gate", 2000, 2100) + make_bidirectional_contacts(
+        "gate", "b", 3000, 3100
+    )
     return make_scenario(contacts, [make_flow("a", "b", count=5)], end=6000, **options)
 
 
@@ -165,7 +174,9 @@ def test_single_losses_are_those_of_silent_faults(tune):
 
 
 def test_tolerate_names_the_fatal_loss_and_the_pass_that_cures_it(tune, tmp_path):
-    scenario = make_scenario(both_ways("a", "b", 100, 200), [make_flow("a", "b")], end=3000)
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 100, 200), [make_flow("a", "b")], end=3000
+    )
     result = tune(scenario, tolerated_losses=["pass"])
     assert result.get_exit_status() == 3
     assert "1 of 1 single losses: the pass a<->b at 100 s" in list_verdicts(result)[0]
@@ -190,7 +201,9 @@ def test_tolerate_includes_passes_that_carry_only_acknowledgments(tune):
 
 
 def test_remedy_must_survive_the_loss_of_its_own_passes():
-    scenario = make_scenario(both_ways("a", "b", 900, 1000), [make_flow("a", "b")], end=3000)
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 900, 1000), [make_flow("a", "b")], end=3000
+    )
     contacts = (AddedContact(link, 100 * SECOND, 200 * SECOND, 900 * SECOND) for link in (0, 1))
     remedy = Change("", added_contacts=tuple(contacts))
     losses = contingencies.SingleLosses(create_runner(scenario), ["pass"])
@@ -200,7 +213,9 @@ def test_remedy_must_survive_the_loss_of_its_own_passes():
 
 def test_tolerate_sizes_for_the_loss(tune):
     contacts = [
-        row for start in range(0, 9000, 1000) for row in both_ways("a", "b", start, start + 99)
+        row
+        for start in range(0, 9000, 1000)
+        for row in make_bidirectional_contacts("a", "b", start, start + 99)
     ]
     scenario = make_scenario(contacts, [make_flow("a", "b", count=40, interval=100)])
     plain, tolerant = (
@@ -217,7 +232,9 @@ def test_settings_that_failed_validation_are_not_validated_again(tune, monkeypat
         return [failure, *map(Sample, range(1, count))]
 
     monkeypatch.setattr(SampleModel, "draw_samples", draw_samples)
-    result = tune(make_scenario(both_ways("a", "b", 0, 100), [make_flow("a", "b")]))
+    result = tune(
+        make_scenario(make_bidirectional_contacts("a", "b", 0, 100), [make_flow("a", "b")])
+    )
     assert (len(result.validation.failed_samples), result.get_exit_status()) == (1, 3)
 
 
@@ -267,7 +284,7 @@ def make_short_pass_scenario(rate=1e5, **options):
     contacts = [
         row
         for start in range(1000, 16_000, 2000)
-        for row in both_ways("a", "b", start, start + 100, rate, 200)
+        for row in make_bidirectional_contacts("a", "b", start, start + 100, rate, 200)
     ]
     flow = make_flow("a", "b", count=4, size=20_000, interval=200, deadline=4000)
     return make_scenario(contacts, [flow], **options)
@@ -332,7 +349,9 @@ def test_crashes_of_the_error_model_fail_validation(tune):
     ],
 )
 def test_remedies_are_scenarios_that_deliver(tune, tmp_path, downlink_end, storage, phrases):
-    contacts = both_ways("a", "b", 100, 200) + both_ways("b", "c", 1000, downlink_end)
+    contacts = make_bidirectional_contacts("a", "b", 100, 200) + make_bidirectional_contacts(
+        "b", "c", 1000, downlink_end
+    )
     flow = make_flow("a", "c", count=50, size=20_000)
     result = tune(make_scenario(contacts, [flow], storage=storage, end=1200))
     diagnosis = result.diagnosis

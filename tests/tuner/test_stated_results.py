@@ -24,7 +24,12 @@ from lighttime.scenario.writer import write_files
 from lighttime.tuner.remedies import replay
 from tests.support.commands import capture_command, run_main
 from tests.support.finished_runs import create_run, list_run_changes
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 from tests.support.tuning import replay_scenario
 
 PLAN_TITLES = "source,destination,start (s),end (s),rate (kbit/s),delay (s),loss\n"
@@ -210,7 +215,11 @@ settings.nodes.rover1.storage = "70 kB"
 
 
 def make_outage_run_config():
-    contacts = [row for start in (60, 420, 780) for row in both_ways("a", "b", start, start + 60)]
+    contacts = [
+        row
+        for start in (60, 420, 780)
+        for row in make_bidirectional_contacts("a", "b", start, start + 60)
+    ]
     flow = make_flow("a", "b", count=12, interval=60, lifetime=100)
     return make_run_config(contacts, [flow], faults=[make_fault("a", "b", 130, 770)], end=1100)
 
@@ -242,7 +251,9 @@ def test_requested_passes_do_not_overlap_and_at_most_double(tmp_path):
 
 
 def test_rebuilt_scenario_has_the_routing_tables_of_the_run():
-    contacts = both_ways("a", "b", 0, 500) + both_ways("b", "c", 600, 1500)
+    contacts = make_bidirectional_contacts("a", "b", 0, 500) + make_bidirectional_contacts(
+        "b", "c", 600, 1500
+    )
     flow = make_flow("a", "c", count=3, size=400_000)
     run_config = make_run_config(contacts, [flow], storage={"b": 700_000})
     assert run_config.plan.flows[0].max_fragment_size < 400_000

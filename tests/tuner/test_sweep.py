@@ -9,7 +9,7 @@ from lighttime.replay.runner import InlineExecutor
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.sweep.output import build_sweep_page, format_sweep
 from tests.support.commands import capture_command
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 from tests.support.tuning import make_relay_scenario
 
 
@@ -21,7 +21,7 @@ def sweep_inline(scenario, directory, **options):
 def test_margin_is_found_to_five_percent(tmp_path):
     # The contact carries 2.5 MB, of which headers take about 1%; 1 MB is offered.
     flow = make_flow("a", "b", count=50, size=20_000)
-    scenario = make_scenario(both_ways("a", "b", 100, 120), [flow])
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", 100, 120), [flow])
     (margin,) = sweep_inline(scenario, tmp_path, seed_count=1, finds_margin=True).margins
     assert 2.35 < margin.load < 2.5
     assert margin.load < margin.failing_load < 1.05 * margin.load
@@ -111,7 +111,7 @@ def test_winner_of_a_random_scenario_needs_six_seeds(tmp_path, seed_count):
 
 def test_load_past_the_fragment_limit_is_refused_before_any_replay(tmp_path):
     flow = make_flow("a", "b", count=2, size=5_000_000)
-    scenario = make_scenario(both_ways("a", "b", 100, 200), [flow])
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", 100, 200), [flow])
     with pytest.raises(InputError, match="stored fragments"):
         sweep_inline(scenario, tmp_path / "out", loads=[1, 2e6])
     assert not (tmp_path / "out").exists()
@@ -119,7 +119,9 @@ def test_load_past_the_fragment_limit_is_refused_before_any_replay(tmp_path):
 
 def test_margin_search_ends_at_the_submission_limit(tmp_path, monkeypatch):
     monkeypatch.setattr("lighttime.plan.submissions.MAX_FLOW_SUBMISSIONS", 100)
-    scenario = make_scenario(both_ways("a", "b", 100, 900), [make_flow("a", "b", count=20)])
+    scenario = make_scenario(
+        make_bidirectional_contacts("a", "b", 100, 900), [make_flow("a", "b", count=20)]
+    )
     result = sweep_inline(scenario, tmp_path, seed_count=1, finds_margin=True)
     assert (result.failure_count, result.margins[0].failing_load) == (0, None)
     assert 4 <= result.margins[0].load <= 5

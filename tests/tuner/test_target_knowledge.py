@@ -10,12 +10,19 @@ from lighttime.plan.constants import DAY, MILLISECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint
 from lighttime.tuner.output.text import list_verdicts
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 
 
 def make_direct_scenario(*faults, start=2, **options):
     flow = make_flow("a", "e", size=50_000, count=30, start=start, interval=1)
-    return make_scenario(both_ways("a", "e", 0, 400, 8e5, 1), [flow], faults=faults, **options)
+    return make_scenario(
+        make_bidirectional_contacts("a", "e", 0, 400, 8e5, 1), [flow], faults=faults, **options
+    )
 
 
 def make_outage(start, end, **options):
@@ -24,13 +31,13 @@ def make_outage(start, end, **options):
 
 def test_hdtn_routes_on_passes_that_its_waits_make_too_short(tune):
     contacts = [
-        *both_ways("rover", "slow", 0, 30, 2e6, 1),
-        *both_ways("rover", "fast", 0, 30, 2e6, 1),
+        *make_bidirectional_contacts("rover", "slow", 0, 30, 2e6, 1),
+        *make_bidirectional_contacts("rover", "fast", 0, 30, 2e6, 1),
     ]
-    contacts += both_ways("fast", "earth", 45, 80, 2e6, 1)
+    contacts += make_bidirectional_contacts("fast", "earth", 45, 80, 2e6, 1)
     flow = make_flow("rover", "earth", size=100_000, count=15, start=2, interval=0.2)
     assert tune(make_scenario(contacts, [flow]), target="hdtn").get_exit_status() == 0
-    contacts += both_ways("slow", "earth", 25, 45, 2e5, 1)
+    contacts += make_bidirectional_contacts("slow", "earth", 25, 45, 2e5, 1)
     assert tune(make_scenario(contacts, [flow]), target="hdtn").get_exit_status() == 3
 
 
@@ -99,7 +106,7 @@ def test_hdtn_export_has_no_dates_after_2038(tune, tmp_path):
 
 def test_ion_export_accepts_a_backlog_at_its_destination(tune, tmp_path):
     flows = [make_flow(node, "e", submissions=[(0, 1000)], is_backlog=True) for node in "ae"]
-    scenario = make_scenario(both_ways("a", "e", 0, 400, 8e5, 1), flows)
+    scenario = make_scenario(make_bidirectional_contacts("a", "e", 0, 400, 8e5, 1), flows)
     held = structs.replace(scenario.plan.flows[1], original_source=Endpoint(0, 1))
     plan = replace(scenario.plan, flows=[scenario.plan.flows[0], held])
     tune(replace(scenario, plan=plan), target="ion", is_plan_only=True)

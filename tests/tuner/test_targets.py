@@ -9,7 +9,7 @@ from lighttime.plan.settings_file import load_settings
 from lighttime.tuner.export.restrictions import restrict_scenario
 from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.search.targets import build_target_config
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
 TARGETS = ("ion", "hdtn")
 
@@ -24,7 +24,7 @@ def make_backlog_scenario(priority, size, deadline, other_flows=()):
     science = make_flow("probe", "earth", name="science", size=size, priority=BULK)
     science |= {"count": 4_000_000 // size, "start": 3, "interval": 0.001}
     alarm = make_flow("probe", "earth", name="alarm", start=20, priority=priority)
-    contacts = both_ways("probe", "earth", 10, 200, 400_000, 2)
+    contacts = make_bidirectional_contacts("probe", "earth", 10, 200, 400_000, 2)
     return make_scenario(contacts, [alarm | {"deadline": deadline}, science, *other_flows])
 
 
@@ -35,7 +35,10 @@ def list_windows(scenario, target, *assignments):
 
 
 def test_ion_aggregates_expedited_bundles_for_one_second(tune, tmp_path):
-    contacts = [*both_ways("a", "relay", 0, 130, 1e6, 1), *both_ways("relay", "b", 0, 130, 1e6, 2)]
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 0, 130, 1e6, 1),
+        *make_bidirectional_contacts("relay", "b", 0, 130, 1e6, 2),
+    ]
     alarm = make_flow("a", "b", start=5, priority=EXPEDITED, lifetime=86_400, deadline=20)
     result = tune(make_scenario(contacts, [alarm]), target="ion")
     assert result.get_exit_status() == 0
@@ -90,7 +93,7 @@ def test_ion_priorities_keep_their_stated_order(priority, other_priority, deadli
         make_flow("a", "b", size=100_000, count=40, interval=0.001, priority=priority),
         make_flow("a", "b", priority=other_priority),
     ]
-    scenario = make_scenario(both_ways("a", "b", 10, 200, 400_000, 2), flows)
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", 10, 200, 400_000, 2), flows)
     assert [flow.priority for flow in restrict_scenario(scenario, True).plan.flows] == expected
 
 
@@ -98,8 +101,11 @@ def test_ion_priorities_keep_their_stated_order(priority, other_priority, deadli
 @pytest.mark.parametrize(("storage", "expected_status"), [("2MB", 3), ("4MB", 0)])
 def test_relay_must_hold_all_that_arrives(tune, target, storage, expected_status):
     """With back-pressure, two passes suffice for 2 MB. HDTN delivered 19 of 35."""
-    contacts = [*both_ways("a", "relay", 5, 60), *both_ways("a", "relay", 100, 140)]
-    contacts += both_ways("relay", "b", 65, 195)
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 5, 60),
+        *make_bidirectional_contacts("a", "relay", 100, 140),
+    ]
+    contacts += make_bidirectional_contacts("relay", "b", 65, 195)
     flow = make_flow("a", "b", size=100_000, count=35, interval=0.1)
     scenario = make_scenario(contacts, [flow], settings=[f"nodes.relay.storage={storage}"])
     result = tune(scenario, target=target)
@@ -111,8 +117,11 @@ def test_relay_must_hold_all_that_arrives(tune, target, storage, expected_status
 
 def test_store_must_fit_a_pass_that_hdtn_starts_early(tune):
     """The trials receive under 1 MB in the first pass, and HDTN up to 2.3 MB."""
-    contacts = [*both_ways("a", "relay", 0, 20), *both_ways("a", "relay", 200, 300)]
-    contacts += both_ways("relay", "b", 30, 400, 1e7)
+    contacts = [
+        *make_bidirectional_contacts("a", "relay", 0, 20),
+        *make_bidirectional_contacts("a", "relay", 200, 300),
+    ]
+    contacts += make_bidirectional_contacts("relay", "b", 30, 400, 1e7)
     flow = make_flow("a", "b", size=50_000, count=50, interval=0.001)
     result = tune(make_scenario(contacts, [flow], storage={"relay": 2_000_000}), target="hdtn")
     assert result.validation.outcomes[0].peak_storage[1] < 2_000_000
@@ -122,8 +131,11 @@ def test_store_must_fit_a_pass_that_hdtn_starts_early(tune):
 @pytest.mark.parametrize("deadlines", [(None, 100), (140, None)])
 def test_hdtn_relay_must_be_on_time_in_order_of_creation_and_of_arrival(tune, deadlines):
     """The older flow reaches the relay last. Each flow is late in only one of the orders."""
-    contacts = [*both_ways("old", "relay", 60, 110, 2e6), *both_ways("new", "relay", 5, 110, 2e6)]
-    contacts += both_ways("relay", "earth", 80, 300, 4e5, 2)
+    contacts = [
+        *make_bidirectional_contacts("old", "relay", 60, 110, 2e6),
+        *make_bidirectional_contacts("new", "relay", 5, 110, 2e6),
+    ]
+    contacts += make_bidirectional_contacts("relay", "earth", 80, 300, 4e5, 2)
     flows = [
         make_flow("old", "earth", size=100_000, count=10, interval=0.1, deadline=deadlines[0]),
         make_flow("new", "earth", size=100_000, count=20, start=30, deadline=deadlines[1]),
@@ -148,7 +160,7 @@ def test_hdtn_pass_starts_when_a_ping_can_be_answered():
 def test_ion_bundles_block_only_links_that_they_share_with_a_higher_priority():
     flows = [make_flow("a", "b", size=500_000, priority=BULK), make_flow("a", "b", priority=NORMAL)]
     flows.append(make_flow("b", "a", priority=EXPEDITED))
-    scenario = make_scenario(both_ways("a", "b", 0, 100, 420_000, 5), flows)
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", 0, 100, 420_000, 5), flows)
     windows = list_windows(scenario, "ion", "ltp.aggregation_time=1s")
     assert windows == [(0, 1, 88, 27), (1, 1, 98, 7)]
 

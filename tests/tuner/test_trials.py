@@ -17,7 +17,12 @@ from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.remedies.replay import Candidates, try_remedies
 from tests.support.cluster import wait_until
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
 
 TRIALS = [Trial(Settings(), Sample(seed)) for seed in range(2)]
@@ -28,7 +33,8 @@ def test_streamed_outcome_agrees_with_the_audit(monkeypatch):
     monkeypatch.setattr(driver, "_MIN_STEP_COUNT", 100)
     submissions = [(time, 100 + 37 * time) for time in range(0, 900, 7)]
     run_config = make_run_config(
-        both_ways("a", "b", 0, 400, 1e6, 5, 0.02) + both_ways("a", "b", 800, 1500, 1e6, 5, 0.02),
+        make_bidirectional_contacts("a", "b", 0, 400, 1e6, 5, 0.02)
+        + make_bidirectional_contacts("a", "b", 800, 1500, 1e6, 5, 0.02),
         [
             make_flow("a", "b", count=300, interval=3, lifetime=300, deadline=100, priority=2),
             make_flow("a", "b", submissions=submissions, deadline=200),
@@ -113,7 +119,9 @@ def test_scenario_rebuilt_from_a_run_has_its_digest():
 
 
 def test_remedies_that_help_only_together_are_found_without_the_useless_one():
-    contacts = both_ways("a", "b", 500, 505) + both_ways("a", "b", 2000, 2001)
+    contacts = make_bidirectional_contacts("a", "b", 500, 505) + make_bidirectional_contacts(
+        "a", "b", 2000, 2001
+    )
     run_config = make_run_config(contacts, [make_flow("a", "b", size=900_000, lifetime=100)])
     changes = [
         Change("mild", ("flows.*.lifetime=200s",), "lifetime"),

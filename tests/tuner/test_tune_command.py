@@ -7,7 +7,7 @@ import pytest
 from lighttime.cluster.launch.monitor import Monitor
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
-from lighttime.replay.log import claim_directory
+from lighttime.replay.log import lock_output_directory
 from lighttime.replay.runner import Observer
 from lighttime.replay.samples import Sample
 from lighttime.replay.worker import Trial
@@ -66,7 +66,7 @@ def test_existing_files_are_never_overwritten(tmp_path, run_tune):
     path.write_text("# edited")
     run_tune("--plan-only")
     assert (path.parent / "previous" / path.name).read_text() == "# edited"
-    with claim_directory(path.parent, "tune", []):
+    with lock_output_directory(path.parent, "tune", []):
         assert "another lighttime tune" in run_tune("--plan-only", expected_status=2)
 
 

@@ -25,20 +25,26 @@ from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.proposals import restore_stated_limits
 from lighttime.tuner.search.validation import Validation
 from tests.support.commands import capture_command
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 from tests.support.tuning import make_relay_scenario, replay_scenario
 
 
 @pytest.mark.parametrize(
     "options",
     [
-        {"actual": both_ways("a", "b", 60, 120, 4e5)},
+        {"actual": make_bidirectional_contacts("a", "b", 60, 120, 4e5)},
         {"faults": [make_fault("a", "b", rate=400_000)]},
     ],
 )
 def test_link_that_is_faster_than_planned_is_not_proved_too_slow(tune, tmp_path, capsys, options):
     flow = make_flow("a", "b", count=20, size=50_000)
-    scenario = make_scenario(both_ways("a", "b", 60, 120, 1e5), [flow], **options)
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", 60, 120, 1e5), [flow], **options)
     result = tune(scenario)
     assert (result.diagnosis, result.get_exit_status()) == (None, 0)
     write_files(tmp_path / "scenario", format_scenario(scenario))
@@ -66,13 +72,16 @@ def test_restoring_budgets_keeps_the_increase_of_a_pattern(is_in_scenario):
 )
 def test_restoring_lifetimes_neither_shortens_nor_exceeds_one(lifetime, is_in_scenario, expected):
     flow = make_flow("a", "b", submissions=[(0, 100, 20), (1, 100, 120)])
-    plan = make_scenario(both_ways("a", "b", 0, 200), [flow]).plan
+    plan = make_scenario(make_bidirectional_contacts("a", "b", 0, 200), [flow]).plan
     (restored,) = restore_limits(plan, f"flows.*.lifetime={lifetime}s", is_in_scenario).flows
     assert [restored.get_lifetime(row) // SECOND for row in (0, 1)] == expected
 
 
 def test_comparison_shows_a_miss_in_a_sample_that_only_the_result_replayed():
-    contacts, flows = both_ways("a", "b", 0, 100), [make_flow("a", "b", size=64_000)]
+    contacts, flows = (
+        make_bidirectional_contacts("a", "b", 0, 100),
+        [make_flow("a", "b", size=64_000)],
+    )
     delivered, missed = (
         measure_replay(make_run_config(contacts, flows, faults=faults), ReplayLimits()).outcome
         for faults in ([], [make_fault("a", "b")])
@@ -131,7 +140,7 @@ def tune_idle_timer_storm(tune):
     contacts = [
         row
         for start in range(0, 5760, 720)
-        for row in both_ways("a", "b", start + 90, start + 450, 2e6, 60)
+        for row in make_bidirectional_contacts("a", "b", start + 90, start + 450, 2e6, 60)
     ]
     flows = [make_flow("a", "b", count=6, size=100_000, interval=60, lifetime=1800)]
     start = load_settings(assignments=["timers.policy=fixed", "timers.round_trip=20s"])
@@ -161,7 +170,7 @@ def test_longer_crash_that_only_the_start_survives_is_stated(tune):
 @pytest.mark.parametrize(("storage", "is_verified"), [(2_000_000, True), (300_000, False)])
 def test_remedy_for_a_target_is_verified_only_if_run_delivers(tune, tmp_path, storage, is_verified):
     flows = [make_flow("a", "b", count=20, size=50_000)]
-    contacts = both_ways("a", "b", 60, 120, 1e5)
+    contacts = make_bidirectional_contacts("a", "b", 60, 120, 1e5)
     result = tune(make_scenario(contacts, flows, storage={"a": storage}, end=900), target="ion")
     (line,) = (line for line in result.diagnosis.lines if "remedies/extended-passes" in line)
     assert line.startswith("Fix, verified") == is_verified

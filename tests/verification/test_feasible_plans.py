@@ -8,7 +8,12 @@ import pytest
 from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger.schema import FIELDS, ROW_WIDTH, TRANSMIT
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
-from tests.support.scenarios import both_ways, make_flow, make_run_config, make_scenario
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_flow,
+    make_run_config,
+    make_scenario,
+)
 from verification.feasible.validator import (
     WitnessError,
     compute_data_bound,
@@ -64,7 +69,7 @@ def validate_example(
     *, loss=0, lifetime=400, storage=20_000, priority=BULK, has_return=True, **changes
 ):
     """Validate three submissions from a to b; `changes` replace fields of the first's transfer."""
-    contacts = both_ways("a", "b", 0, 1000, 80_000, 1, loss)[: 1 + has_return]
+    contacts = make_bidirectional_contacts("a", "b", 0, 1000, 80_000, 1, loss)[: 1 + has_return]
     flows = [
         make_flow("a", "b", size=10_000, lifetime=lifetime),
         make_flow("a", "b", size=10_000, start=200, priority=priority),
@@ -120,7 +125,7 @@ def test_validator_rejects_a_broken_rule(rule, changes):
 @pytest.mark.parametrize("size", [100, 513, 100_000])
 def test_size_bounds_of_the_validator_cover_the_protocol(size):
     run_config = make_run_config(
-        both_ways("a", "b", 0, 1000),
+        make_bidirectional_contacts("a", "b", 0, 1000),
         [make_flow("a", "b", size=size)],
         settings=["max_bundle_size=512"],
         payload_mode="virtual",

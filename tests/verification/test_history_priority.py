@@ -9,7 +9,7 @@ from lighttime.ledger.columns import convert_rows, view_rows
 from lighttime.plan.constants import EXPEDITED, SECOND
 from lighttime.protocol.bp.header import make_stream
 from lighttime.store.memory import MemoryStore
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from tests.verification.test_history_check import ATTEMPT, DELIVERY, RECEIPT, SINK
 from verification.history_check.checker import HistoryChecker
 from verification.history_check.priority import find_reordered_bundles
@@ -22,7 +22,7 @@ def make_row(time, kind, sequence=0, peer=0):
 
 
 @pytest.mark.parametrize(
-    ("node", "restart_time", "store_time", "is_excused"),
+    ("node", "restart_time", "store_time", "is_loss_explained"),
     [
         (0, 105, 110, True),
         (1, 105, 110, True),
@@ -38,23 +38,25 @@ def make_row(time, kind, sequence=0, peer=0):
     ],
 )
 def test_restart_excuses_a_reordering_only_until_the_repair_is_due(
-    node, restart_time, store_time, is_excused
+    node, restart_time, store_time, is_loss_explained
 ):
     """Bundle 7 leaves node a at 100 s, and node b stores it at 1,500 s."""
-    contacts = both_ways("a", "b", 0, 500, 1e6, 1) + both_ways("a", "b", 1000, 2000, 1e6, 1)
-    run_config = make_run_config(contacts + both_ways("b", "c", 0, 2000))
+    contacts = make_bidirectional_contacts("a", "b", 0, 500, 1e6, 1) + make_bidirectional_contacts(
+        "a", "b", 1000, 2000, 1e6, 1
+    )
+    run_config = make_run_config(contacts + make_bidirectional_contacts("b", "c", 0, 2000))
     stores = [make_row(store_time, schema.STORE, 8), make_row(1500, schema.STORE, 7)]
     rows = [[make_row(100, schema.FORWARD, 7, 1)], stores, []]
     rows[node].append(make_row(restart_time, schema.RESTART))
     ledgers = [convert_rows(np.array(sorted(items), "<i8").tobytes()) for items in rows]
-    expected = {"client/a/c:7": {"client/a/c:8"}} if is_excused else {}
+    expected = {"client/a/c:7": {"client/a/c:8"}} if is_loss_explained else {}
     assert find_reordered_bundles(run_config, ledgers.__getitem__) == expected
 
 
 def test_correct_run_reorders_a_bundle_that_was_forwarded_after_the_time_of_a_restart():
     """Node b is killed at 10.5 s, while the bundle of 10 s is on its way."""
     flow = make_flow("a", "b", count=4, interval=5, priority=EXPEDITED)
-    run_config = make_run_config(both_ways("a", "b", 0, 2000, 1e6, 3), [flow])
+    run_config = make_run_config(make_bidirectional_contacts("a", "b", 0, 2000, 1e6, 3), [flow])
     simulation = Simulation(run_config, [MemoryStore(), MemoryStore()])
     simulation.run_until(10_500 * SECOND // 1000)
     simulation.restart_node(1)

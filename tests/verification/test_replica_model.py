@@ -6,7 +6,12 @@ import pytest
 
 from verification.replica_model.cluster import Configuration
 from verification.replica_model.defects import DEFECTS
-from verification.replica_model.schedules import Action, Schedule, draw_group_restore, draw_schedule
+from verification.replica_model.schedules import (
+    Action,
+    FaultSequence,
+    draw_group_restore,
+    draw_schedule,
+)
 from verification.replica_model.search import check_schedule, shrink_schedule
 from verification.replica_model.simulation import Simulation
 
@@ -144,7 +149,9 @@ def list_schedules(configuration, text):
     """Return the actions of `text` with `ORDER_COUNT` orders of their steps."""
     random, actions = Random(0), [*map(Action.parse_text, text.split("; "))]
     return [
-        Schedule(configuration, [item._replace(seed=random.randrange(1000)) for item in actions])
+        FaultSequence(
+            configuration, [item._replace(seed=random.randrange(1000)) for item in actions]
+        )
         for _ in range(ORDER_COUNT)
     ]
 
@@ -291,7 +298,7 @@ def test_unreached_directory_of_a_sole_host_is_no_witness():
         "run +10/84; resume run a +11/96; back_up a +53/85; resume second b +51/2; "
         "restore a +4/11; resume run a +600/11"
     )
-    schedule = Schedule(WITH_VOTER, [*map(Action.parse_text, text.split("; "))])
+    schedule = FaultSequence(WITH_VOTER, [*map(Action.parse_text, text.split("; "))])
     assert count_outcomes([schedule]) == {"limit": 1}
 
 

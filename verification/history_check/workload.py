@@ -11,7 +11,7 @@ from pyd3tn.bundle7 import Bundle, serialize_bundle7
 from lighttime.plan.constants import BULK, EXPEDITED, PRIORITY_NAMES
 from lighttime.plan.model import Plan
 from lighttime.scenario.model import Scenario
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 from verification.history_check.records import Attempted
 
 FIRST_SERVICE = 900_000
@@ -40,10 +40,14 @@ def build_full_relay_scenario() -> Scenario:
     """Three rovers whose only path is a small relay, with a backlog for most of each downlink."""
     rovers = ["rover1", "rover2", "rover3"]
     contacts = [
-        row for rover in rovers for row in both_ways(rover, "relay", 0, PLAN_END, 2e6, 0.01)
+        row
+        for rover in rovers
+        for row in make_bidirectional_contacts(rover, "relay", 0, PLAN_END, 2e6, 0.01)
     ]
     for start in range(0, PLAN_END, 1000):
-        contacts += both_ways("relay", "ops", start + 300, start + 900, 800_000, 5)
+        contacts += make_bidirectional_contacts(
+            "relay", "ops", start + 300, start + 900, 800_000, 5
+        )
     return make_scenario(
         contacts,
         [_make_load(rover, "ops", 20_000, 3, priority=BULK) for rover in rovers],
@@ -56,14 +60,18 @@ def build_default_scenario() -> Scenario:
     """Two rovers, two lossy relays and a ground network, with small budgets and four flows."""
     contacts = []
     for first, second in (("station1", "station2"), ("station1", "ops"), ("station2", "ops")):
-        contacts += both_ways(first, second, 0, PLAN_END, 1e8, 0.02)
+        contacts += make_bidirectional_contacts(first, second, 0, PLAN_END, 1e8, 0.02)
     for start in range(0, PLAN_END - ORBIT_PERIOD, ORBIT_PERIOD):
         for rover, orbiter, offset in ((1, 1, 0), (2, 2, 0), (1, 2, 100), (2, 1, 100)):
             window = (start + offset, start + offset + 50)
-            contacts += both_ways(f"rover{rover}", f"orbiter{orbiter}", *window, 8e6, 0.01, 0.002)
+            contacts += make_bidirectional_contacts(
+                f"rover{rover}", f"orbiter{orbiter}", *window, 8e6, 0.01, 0.002
+            )
         for index, offset in ((1, 20), (2, 70)):
             window = (start + offset, start + offset + 120)
-            contacts += both_ways(f"orbiter{index}", f"station{index}", *window, 8e6, 20, 0.005)
+            contacts += make_bidirectional_contacts(
+                f"orbiter{index}", f"station{index}", *window, 8e6, 20, 0.005
+            )
 
     flows = [
         _make_load("rover1", "ops", 32_000, 2, priority=BULK),

@@ -7,11 +7,11 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from verification.replica_model.schedules import Schedule, draw_group_restore, draw_schedule
+from verification.replica_model.schedules import FaultSequence, draw_group_restore, draw_schedule
 from verification.replica_model.search import Result, check_schedule, shrink_schedule
 
 
-def check_seed(draw: Callable[[int], Schedule], seed: int) -> Result:
+def check_seed(draw: Callable[[int], FaultSequence], seed: int) -> Result:
     return check_schedule(draw(seed))
 
 

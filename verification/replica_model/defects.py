@@ -81,9 +81,9 @@ def skip_mirrors_after_restart(selection, can_skip=ReplicaSelection.can_skip_mir
     return can_skip(copy)
 
 
-def ignore_epochs(claim, owner, history, _):
+def ignore_epochs(candidate, owner, history, _):
     term = max(owner.term, history.term)
-    return None if claim == owner or claim.term > term else term
+    return None if candidate == owner or candidate.term > term else term
 
 
 def count_new_mirrors(mirrors, synced_sequences, _, find_sequence=quorum.find_mirrored_sequence):

@@ -104,7 +104,7 @@ class Action(NamedTuple):
         return " ".join([self.kind, *self.arguments, f"+{self.step_count}/{self.seed}"])
 
 
-class Schedule(NamedTuple):
+class FaultSequence(NamedTuple):
     configuration: Configuration
     actions: list[Action]  # the first one starts the run
 
@@ -129,7 +129,7 @@ def _draw_arguments(random: Random, kind: str, names: str, faulty_names: str) ->
     return arguments
 
 
-def draw_schedule(seed: int, *, has_failovers: bool = False) -> Schedule:
+def draw_schedule(seed: int, *, has_failovers: bool = False) -> FaultSequence:
     """Each schedule leaves out some kinds of action, which makes long chains of the rest likely."""
     random = Random(seed)
     configurations = [c for c in CONFIGURATIONS if not has_failovers or c.host_count > 1]
@@ -168,10 +168,10 @@ def draw_schedule(seed: int, *, has_failovers: bool = False) -> Schedule:
             action = Action(PREREQUISITES[kind], arguments, random.choice(step_counts))
             actions.insert(random.randint(1, len(actions)), action)
         actions.append(Action(kind, arguments, random.choice(step_counts), random.randrange(100)))
-    return Schedule(configuration, actions)
+    return FaultSequence(configuration, actions)
 
 
-def draw_group_restore(seed: int, *, has_failovers: bool = False) -> Schedule:
+def draw_group_restore(seed: int, *, has_failovers: bool = False) -> FaultSequence:
     """Several hosts return at once from backups, between which and now their mirrors have changed.
 
     `draw_schedule` restores one host at a time, which has usually caught up before the next.
@@ -204,4 +204,4 @@ def draw_group_restore(seed: int, *, has_failovers: bool = False) -> Schedule:
         actions.append(Action("pause", (random.choice(names), "Read"), 0))
     for kind in ("heal", "unpause"):
         actions.append(Action(kind, (), random.choice(STEP_COUNTS), random.randrange(100)))
-    return Schedule(configuration, actions + draw_actions(weights, 2))
+    return FaultSequence(configuration, actions + draw_actions(weights, 2))

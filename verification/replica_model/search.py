@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from verification.replica_model.liveness import check_recovery
 from verification.replica_model.oracle import LimitReachedError, ViolationError
-from verification.replica_model.schedules import SETTLING_STEP_COUNT, Schedule
+from verification.replica_model.schedules import SETTLING_STEP_COUNT, FaultSequence
 from verification.replica_model.simulation import Simulation
 
 
@@ -15,7 +15,7 @@ class Result(NamedTuple):
     trace: str
 
 
-def check_schedule(schedule: Schedule) -> Result:
+def check_schedule(schedule: FaultSequence) -> Result:
     simulation = Simulation(schedule.configuration)
     is_violation = False
     try:
@@ -30,16 +30,16 @@ def check_schedule(schedule: Schedule) -> Result:
     return Result(outcome, is_violation, len(simulation.oracle.confirmed), trace)
 
 
-def shrink_schedule(schedule: Schedule) -> Schedule:
+def shrink_schedule(schedule: FaultSequence) -> FaultSequence:
     """Return a schedule with the same outcome, from which no action can be removed."""
     outcome = check_schedule(schedule).outcome
     configuration, actions = schedule
     candidates = [
-        Schedule(configuration, [*actions[:index], *actions[index + 1 :]])
+        FaultSequence(configuration, [*actions[:index], *actions[index + 1 :]])
         for index in reversed(range(1, len(actions)))
     ]
     candidates += [
-        Schedule(configuration._replace(**{name: False}), actions)
+        FaultSequence(configuration._replace(**{name: False}), actions)
         for name in ("is_lossy", "is_detached", "is_directory_local")
         if getattr(configuration, name)
     ]
@@ -47,7 +47,7 @@ def shrink_schedule(schedule: Schedule) -> Schedule:
         if action.step_count != SETTLING_STEP_COUNT:
             settled = action._replace(step_count=SETTLING_STEP_COUNT)
             candidates.append(
-                Schedule(configuration, [*actions[:index], settled, *actions[index + 1 :]])
+                FaultSequence(configuration, [*actions[:index], settled, *actions[index + 1 :]])
             )
     for candidate in candidates:
         if check_schedule(candidate).outcome == outcome:

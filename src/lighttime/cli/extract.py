@@ -37,7 +37,7 @@ def save_submissions(
     results = output.start_saving(
         bundles, lambda bundle: inventory.read_payload(identities[bundle.number])
     ).result()
-    output.forget_bundles(bundles)
+    output.remove_saved_records(bundles)
     return len(identities) - len(bundles) + print_saved(output.path, bundles, results)
 
 

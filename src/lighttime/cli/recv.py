@@ -69,7 +69,7 @@ def receive_files(receiver: BundleReceiver, output: OutputDirectory, count: int)
             bundles, saving = pending.popleft()
             corrupt_count += print_saved(output.path, bundles, saving.result())
             acknowledge_batch(receiver, bundles)
-            output.forget_bundles(bundles)
+            output.remove_saved_records(bundles)
             output.record_store_version(receiver.get_store_version())
             continue
         try:

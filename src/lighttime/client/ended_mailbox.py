@@ -63,7 +63,7 @@ class EndedNode(MailboxReader):
         self._node = node
         self._node_name = node_name
         self._journal = Journal(self.held.index.mailbox_values)
-        self._claimed_fd = -1
+        self._locked_fd = -1
         self._intact_gaps: dict[tuple[int, int, int], tuple[int, ...]] = {}  # by `_get_key`
         self._copies: dict[Identity, dict[int, HeldCopy]] = defaultdict(dict)  # then by offset
         for copy in sorted(
@@ -100,13 +100,13 @@ class EndedNode(MailboxReader):
             return 2 if any(self.held.read_payload(copy) is None for copy in copies) else 0
         return 1
 
-    def claim_mailbox(self, kind: MailboxKind, service: int) -> None:
+    def lock_mailbox(self, kind: MailboxKind, service: int) -> None:
         """Become the only receiver of a mailbox, until `close`."""
         path = self._directory / f"{self._node}-{kind}-{service}"
         _create_number_file(path)
-        self._claimed_fd = os.open(path, os.O_RDWR)
+        self._locked_fd = os.open(path, os.O_RDWR)
         try:
-            fcntl.flock(self._claimed_fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(self._locked_fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             self.close()
             raise EndpointBusyError(
@@ -149,22 +149,22 @@ class EndedNode(MailboxReader):
         return sorted(int(parts[1]) for parts in names if parts[0] == kind)
 
     def close(self) -> None:
-        if self._claimed_fd >= 0:
-            os.close(self._claimed_fd)
-            self._claimed_fd = -1
+        if self._locked_fd >= 0:
+            os.close(self._locked_fd)
+            self._locked_fd = -1
 
     def get_mailbox(self, kind: MailboxKind, service: int) -> Mailbox:
         return Mailbox(self._journal, kind, service)
 
-    def hand_over(self, service: int) -> bool:
+    def move_to_mailbox(self, service: int) -> bool:
         return False
 
     def acknowledge_entries(self, kind: MailboxKind, service: int, number: int) -> None:
         mailbox = self.get_mailbox(kind, service)
         if number > mailbox.get_acknowledged_number():
             with attribute_errors(self._directory):
-                os.pwrite(self._claimed_fd, b"%19d\n" % number, 0)
-                os.fsync(self._claimed_fd)
+                os.pwrite(self._locked_fd, b"%19d\n" % number, 0)
+                os.fsync(self._locked_fd)
             mailbox.acknowledge(number)
 
     def list_fragments(self, stream: int, sequence: int) -> list[Fragment]:

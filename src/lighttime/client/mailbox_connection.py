@@ -61,7 +61,7 @@ class MailboxConnection(NodeConnection):
                 )
             sleep_before_retry(backoff)
         node = EndedNode(self._run_directory, self._node, self._node_name)
-        node.claim_mailbox(request.kind, request.service)
+        node.lock_mailbox(request.kind, request.service)
         return node
 
     def _has_run_ended(self) -> bool:

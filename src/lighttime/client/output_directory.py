@@ -160,7 +160,7 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
             return self._linker.submit(lambda: self._link_bundles(bundles, get_results()))
         return self._linker.submit(self._link_bundles, bundles, stage_bundles())
 
-    def forget_bundles(self, bundles: list[Bundle]) -> None:
+    def remove_saved_records(self, bundles: list[Bundle]) -> None:
         """Finish saved bundles that cannot be received again."""
         self._saved_names.difference_update(list(map(self._get_staging_name, bundles)))
 

@@ -36,7 +36,7 @@ MAX_PIPELINE_SIZE: Final = 16_000_000
 SubmitResult = Receipt | ClientError | InputError
 
 
-class _Batch:
+class _SubmissionGroup:
     def __init__(self) -> None:
         # Per submission: its offer and whether the key is generated, or its validation error.
         self.items: list[tuple[Offer, bool] | InputError] = []
@@ -69,7 +69,7 @@ class Submitter:
         self, source: Endpoint, submissions: Iterable[Submission]
     ) -> Iterator[SubmitResult]:
         self._connection.discard_unanswered()
-        unanswered: deque[_Batch] = deque()
+        unanswered: deque[_SubmissionGroup] = deque()
         error = None
         for batch in self._build_batches(source, submissions):
             error = batch.error
@@ -98,13 +98,13 @@ class Submitter:
     def close(self) -> None:
         self._connection.discard_unanswered()
         if self._released_keys and not self.is_closed():
-            self._send_batch(_Batch())
+            self._send_batch(_SubmissionGroup())
         self._connection.close()
 
     def _build_batches(
         self, source: Endpoint, submissions: Iterable[Submission]
-    ) -> Iterator[_Batch]:
-        batch = _Batch()
+    ) -> Iterator[_SubmissionGroup]:
+        batch = _SubmissionGroup()
         try:
             for submission in submissions:
                 try:
@@ -115,7 +115,7 @@ class Submitter:
                 else:
                     if size > CHUNK_SIZE and batch.items:
                         yield batch
-                        batch = _Batch()
+                        batch = _SubmissionGroup()
                     batch.items.append((offer, submission.key is None))
                     batch.size += size
                     if isinstance(payload, bytes):
@@ -124,18 +124,18 @@ class Submitter:
                         batch.upload = payload
                 if len(batch.items) == MAX_BATCH_COUNT or batch.size >= MAX_BATCH_SIZE:
                     yield batch
-                    batch = _Batch()
+                    batch = _SubmissionGroup()
         except Exception as error:  # the caller must first get the receipts of earlier batches
             batch.error = error
         yield batch
 
-    def _send_batch(self, batch: _Batch) -> None:
+    def _send_batch(self, batch: _SubmissionGroup) -> None:
         offers = [item[0] for item in batch.items if not isinstance(item, InputError)]
         self._connection.send_request(Submit(offers, self._released_keys), *batch.payloads)
         self._released_keys = []
 
     def _upload_batch(
-        self, batch: _Batch, payload: memoryview | MeasuredFile
+        self, batch: _SubmissionGroup, payload: memoryview | MeasuredFile
     ) -> list[SubmitResult]:
         (item,) = batch.items
         assert not isinstance(item, InputError)
@@ -145,12 +145,12 @@ class Submitter:
             return [error]
         return self._convert_replies(batch, iter([reply]))
 
-    def _receive_results(self, batch: _Batch) -> list[SubmitResult]:
+    def _receive_results(self, batch: _SubmissionGroup) -> list[SubmitResult]:
         replies = self._connection.receive_reply(Submitted)[0].results
         return self._convert_replies(batch, iter(replies))
 
     def _convert_replies(
-        self, batch: _Batch, replies: Iterator[Accepted | Failure]
+        self, batch: _SubmissionGroup, replies: Iterator[Accepted | Failure]
     ) -> list[SubmitResult]:
         results: list[SubmitResult] = []
         version = self._connection.get_store_version()

@@ -51,7 +51,7 @@ class ApplicationPort(MailboxReader):
         self.submissions = ClientSubmissions(context, node_loop, self._dispatch)
         self._observed_agent: Agent | None = None
         self._observed_arrival_count = 0
-        self._claims: dict[tuple[MailboxKind, int], MailboxOwner] = {}
+        self._owners: dict[tuple[MailboxKind, int], MailboxOwner] = {}
         self._idle_counts = dict.fromkeys(get_active_services(node_loop.node.agent.journal), 0)
         self.node_name = self._plan.nodes[context.node].name
         self.greeting = Hello(PROTOCOL_VERSION, context.run_id, context.epoch, context.node)
@@ -99,9 +99,9 @@ class ApplicationPort(MailboxReader):
     def get_store(self) -> Store:
         return self._node_loop.node.committer.store
 
-    def claim_mailbox(self, kind: MailboxKind, service: int, owner: MailboxOwner) -> bool:
+    def lock_mailbox(self, kind: MailboxKind, service: int, owner: MailboxOwner) -> bool:
         """Reserve a mailbox for `owner`; return False if another one has it."""
-        if self._claims.setdefault((kind, service), owner) is not owner:
+        if self._owners.setdefault((kind, service), owner) is not owner:
             return False
         if kind == "bundles":
             self._idle_counts[service] = 0
@@ -111,9 +111,9 @@ class ApplicationPort(MailboxReader):
         return True
 
     def release_mailboxes(self, owner: MailboxOwner) -> None:
-        for key, claimant in list(self._claims.items()):
-            if claimant is owner:
-                del self._claims[key]
+        for key, current_owner in list(self._owners.items()):
+            if current_owner is owner:
+                del self._owners[key]
                 if key[0] == "bundles" and self.is_starting():
                     self._idle_counts[key[1]] = 0  # the node has closed it, so it may reconnect
                 elif key[0] == "bundles":
@@ -123,16 +123,16 @@ class ApplicationPort(MailboxReader):
     def get_mailbox(self, kind: MailboxKind, service: int) -> Mailbox:
         return self._node_loop.node.agent.delivery.get_mailbox(kind, service)
 
-    def hand_over(self, service: int) -> bool:
+    def move_to_mailbox(self, service: int) -> bool:
         agent = self._node_loop.node.agent
         delivered_count = agent.delivery.delivered_count
-        has_entry = agent.delivery.hand_over(service)
+        has_entry = agent.delivery.move_to_mailbox(service)
         if agent.delivery.delivered_count > delivered_count:  # a repeated external bundle
             self._dispatch.schedule_dispatch(agent)  # advertises its storage
         return has_entry
 
-    def is_mailbox_claimed(self, kind: MailboxKind, service: int) -> bool:
-        return (kind, service) in self._claims
+    def is_mailbox_locked(self, kind: MailboxKind, service: int) -> bool:
+        return (kind, service) in self._owners
 
     def move_entry(self, service: int, number: int, target_service: int) -> None:
         """Move the bundles up to entry `number` to the end of another mailbox."""
@@ -173,10 +173,10 @@ class ApplicationPort(MailboxReader):
                 callback()
 
     def _deactivate_service(self, service: int) -> None:
-        """Let bundles for a released mailbox expire, unless a waiting session claims it."""
+        """Let bundles for a released mailbox expire, unless a waiting session locks it."""
         for callback in self.arrival_callbacks:
             callback()
-        if ("bundles", service) not in self._claims:
+        if ("bundles", service) not in self._owners:
             self._idle_counts.pop(service, 0)
             self._commit_active_services()
 
@@ -189,7 +189,7 @@ class ApplicationPort(MailboxReader):
     def _check_idle_receivers(self) -> None:
         self._has_idle_timer = False
         if self._node_loop.node.has_started and self._context.status[STATUS_WALL_ORIGIN]:
-            for (kind, service), owner in self._claims.items():
+            for (kind, service), owner in self._owners.items():
                 if kind == "bundles" and (owner.is_waiting or owner.unsent_reply_count):
                     self._idle_counts[service] = 0
             self._idle_counts = {

@@ -93,7 +93,7 @@ class ClientConnection(Connection):
             self._send_result(submissions.upload_chunk(self, request, chunk, failure))
         elif isinstance(request, FinishUpload):
             self._send_result(submissions.finish_upload(self, request, failure))
-        elif not self._port.claim_mailbox(request.kind, request.service, self._owner):
+        elif not self._port.lock_mailbox(request.kind, request.service, self._owner):
             endpoint = f"{self._port.node_name}:{request.service}"
             text = f"another receiver is reading the {request.kind} of {endpoint}"
             self._send_reply(Failure("busy", text))

@@ -5,7 +5,7 @@ from typing import Final
 
 from mypy_extensions import mypyc_attr
 
-from lighttime.emulator.pattern import generate_payloads, get_pad, locate_payloads
+from lighttime.emulator.pattern import generate_payloads, get_payload_pattern, locate_payloads
 from lighttime.ledger.schema import LOST_DAMAGED
 from lighttime.protocol.bp.header import Header
 from lighttime.store.interface import Store
@@ -36,7 +36,7 @@ class GeneratedPayloads:
     def __init__(self, store: Store, on_regeneration: Callable[[int, int, int], None]) -> None:
         self._store = store
         self._on_regeneration = on_regeneration
-        self._pad = get_pad()
+        self._pad = get_payload_pattern()
         self._pad_view = memoryview(self._pad)
 
     def write_bundles(self, header: Header, first: int, count: int, position: int) -> None:

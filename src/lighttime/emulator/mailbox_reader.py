@@ -67,7 +67,7 @@ class MailboxReader:
     def get_mailbox(self, kind: MailboxKind, service: int) -> Mailbox:
         raise NotImplementedError
 
-    def hand_over(self, service: int) -> bool:
+    def move_to_mailbox(self, service: int) -> bool:
         """Add the next complete submission to the bundle mailbox, or return False."""
         raise NotImplementedError
 
@@ -120,7 +120,7 @@ class MailboxReader:
         size = 0
         while len(entries) < max_count and size < MAX_BATCH_SIZE:
             number += 1
-            if number > last_number and not self.hand_over(service):
+            if number > last_number and not self.move_to_mailbox(service):
                 break
             numbers = mailbox.get_entry(number)
             fragments = self.list_fragments(numbers[0], numbers[1])

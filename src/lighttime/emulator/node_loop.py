@@ -134,12 +134,12 @@ class NodeLoop:
         safe_time = clock.safe_time
         self._sync.read_input()
         self._pacer.origin = self._status.row[STATUS_WALL_ORIGIN]
-        self._pacer.update()
+        self._pacer.update_wall_time()
         if clock.safe_time > safe_time:
             self._refresh_time = self._pacer.admission_time
 
     def _find_client_time(self) -> int:
-        self._pacer.update()
+        self._pacer.update_wall_time()
         limit = min(self._sync.clock.safe_time, self._sync.inbox.get_next_time()) - 1
         return max(self.node.now, min(self._pacer.wall_time, min(limit, self._plan_end)))
 

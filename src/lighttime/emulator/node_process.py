@@ -31,7 +31,7 @@ from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.node_store import open_successor, recover_store
-from lighttime.emulator.pattern import get_pad
+from lighttime.emulator.pattern import get_payload_pattern
 from lighttime.emulator.sync import dispatch, receive_kernel, scheduler, wakeup
 from lighttime.emulator.sync.atomics import get_entry_point
 from lighttime.emulator.sync.synchronizer import Synchronizer
@@ -71,7 +71,7 @@ def warm_up() -> None:
         get_entry_point(kernel)
     record_index.warm_up()
     payload_kernel.warm_up()
-    get_pad()
+    get_payload_pattern()
 
 
 def _wake_on_signal(loop: EventLoop) -> None:

@@ -41,7 +41,7 @@ class Pacer:
         self.wall_time = -1  # the plan time that the wall clock had reached at `update`
         self.admission_time = 0
 
-    def update(self) -> None:
+    def update_wall_time(self) -> None:
         if self.origin:
             self.wall_time = int((time.monotonic_ns() - self.origin) * self._speed)
             is_active = self.wall_time < self._active_until

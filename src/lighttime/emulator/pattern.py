@@ -13,7 +13,7 @@ STREAM_STRIDE: Final = 7919
 
 
 @cache
-def get_pad() -> bytes:
+def get_payload_pattern() -> bytes:
     return Random(0).randbytes(PAD_SIZE)
 
 
@@ -41,5 +41,5 @@ def locate_payloads(header: Header, first: int, count: int) -> list[tuple[int, i
 
 
 def generate_payloads(header: Header, first: int, count: int) -> list[memoryview]:
-    pad = memoryview(get_pad())
+    pad = memoryview(get_payload_pattern())
     return [pad[start:end] for start, end in locate_payloads(header, first, count)]

@@ -95,13 +95,13 @@ class PayloadIndex:
         else:
             self.retired_extents.append((position, size))
 
-    def claim_extent(self, position: int, size: int) -> None:
+    def retain_extent(self, position: int, size: int) -> None:
         """After recovery, reserve an extent in the store before its first reference."""
         if not self._count_recovered_references(position):
-            self._store.claim_extent(position, size)
+            self._store.retain_extent(position, size)
 
     def recover_locations(self, logged: LocationTable, backlog: BacklogTable) -> None:
-        """Add the `logged` locations of `backlog.other_holds`, and claim all bundles' extents."""
+        """Add the `logged` locations of `backlog.other_holds`, and retain all bundles' extents."""
         if not logged.is_empty():
             for hold in backlog.other_holds:
                 header, first, count = self.addressing.convert_bundles(
@@ -126,10 +126,10 @@ class PayloadIndex:
                 extents.append((position, location.extent_size))
             references[position] = count + location.count
         for position, size in merge_extents(extents):
-            self._store.claim_extent(position, size)
+            self._store.retain_extent(position, size)
 
     def restore_location(self, location: Location) -> None:
-        """Add the location of a bundle of the backlog, whose extent is already claimed."""
+        """Add the location of a bundle of the backlog, whose extent is already retained."""
         self._table.add_location(location)
         self._references.setdefault(location.extent_position, 1)
 

@@ -19,7 +19,7 @@ from librt.strings import BytesWriter, write_i64_le
 from lighttime.emulator import payload_kernel as kernel
 from lighttime.emulator.frame import PayloadPieces
 from lighttime.emulator.generated_payloads import NO_LOSS, InboundBytes
-from lighttime.emulator.pattern import PAD_SIZE, get_pad, locate_payloads
+from lighttime.emulator.pattern import PAD_SIZE, get_payload_pattern, locate_payloads
 from lighttime.emulator.payload_streams import InboundStream, OutboundStream, StreamListener
 from lighttime.ledger.schema import LOST_DAMAGED, LOST_UNSENT
 from lighttime.protocol.bp.header import Header
@@ -56,7 +56,7 @@ class _Operation:
         self.has_failed = False
 
 
-class _Batch:
+class _MoveGroup:
     def __init__(self) -> None:
         self.calls = BytesWriter()
         self.operations: list[_Operation | None] = []  # of each call
@@ -81,9 +81,9 @@ class PayloadMover:
         self._state = np.zeros(kernel.STATE_WIDTH, np.int64)
         self._receive_address: int = self._receive_buffer.ctypes.data
         self._count_address: int = self._state[kernel.CALL_COUNT :].ctypes.data
-        self._pad_address: int = np.frombuffer(get_pad(), np.uint8).ctypes.data
-        self._batch = _Batch()
-        self._batches: queue.SimpleQueue[_Batch] = queue.SimpleQueue()
+        self._pad_address: int = np.frombuffer(get_payload_pattern(), np.uint8).ctypes.data
+        self._batch = _MoveGroup()
+        self._batches: queue.SimpleQueue[_MoveGroup] = queue.SimpleQueue()
         self._call_count = 0
         self._barrier_count = 0  # `_call_count` at the last `create_barrier`
         self._interval_size = 0
@@ -239,7 +239,7 @@ class PayloadMover:
 
     def _submit_batch(self) -> None:
         self._batches.put(self._batch)
-        self._batch = _Batch()
+        self._batch = _MoveGroup()
 
     # The following methods run on the thread.
 
@@ -260,7 +260,7 @@ class PayloadMover:
             elif completion is not None:
                 completion.set_result(None)
 
-    def _run_calls(self, batches: list[_Batch]) -> None:
+    def _run_calls(self, batches: list[_MoveGroup]) -> None:
         calls = kernel.view_calls(b"".join([batch.calls.getvalue() for batch in batches]))
         operations = [operation for batch in batches for operation in batch.operations]
         first_count = int(self._state[kernel.CALL_COUNT])
@@ -279,7 +279,7 @@ class PayloadMover:
                     operation.has_failed = True
             index = kernel.run_calls(calls, index, first_count, self._state)
 
-    def _record_regenerations(self, batches: list[_Batch]) -> None:
+    def _record_regenerations(self, batches: list[_MoveGroup]) -> None:
         for batch in batches:
             for operation in batch.verifications:
                 cause = operation.inbound.loss_cause

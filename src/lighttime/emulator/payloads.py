@@ -194,7 +194,7 @@ class Payloads(PayloadPort):
             if spool.frame_count:
                 spool.is_imported = False
                 self._spools[key] = spool
-                self.index.claim_extent(spool.position, spool.size)
+                self.index.retain_extent(spool.position, spool.size)
                 self.index.pin_extent(spool.position)
 
     def create_bundles(

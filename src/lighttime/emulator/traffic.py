@@ -101,7 +101,7 @@ def _can_defer_dispatch(agent: Agent, flow: Flow) -> bool:
     )
 
 
-class RouteOutlook:
+class CachedRouteDecision:
     """What the latest decision for a destination and priority permits the flows that share them."""
 
     def __init__(self) -> None:
@@ -138,7 +138,7 @@ class FlowSource(Timer):
         self._is_retrying = False
         self._retry_reason = REFUSED_STORAGE
         key = (flow.destination.node, flow.priority, index if agent.context.plan.policies else -1)
-        self._outlook: RouteOutlook = traffic.outlooks.setdefault(key, RouteOutlook())
+        self._outlook: CachedRouteDecision = traffic.outlooks.setdefault(key, CachedRouteDecision())
         self._schedule_dispatch()
 
     def get_next_time(self) -> int:
@@ -310,7 +310,7 @@ class Traffic(Timer):
         super().__init__()
         context = agent.context
         self.agent = agent
-        self.outlooks: dict[tuple[int, int, int], RouteOutlook] = {}
+        self.outlooks: dict[tuple[int, int, int], CachedRouteDecision] = {}
         self._source_timers = Scheduler(0)
         self.stored_ranges: list[BundleRange] = []  # not yet dispatched
         self.storing_sources: list[FlowSource] = []  # of those ranges

@@ -110,7 +110,7 @@ QUEUED_OVERBOOKED: Final = 8
 HELD_NO_ROUTE: Final = 9
 HELD_NEIGHBOR_FULL: Final = 10
 HELD_DEFERRED: Final = 11  # a timely route exists, and the router waits before using it
-QUEUED_EXCHANGE: Final = 12  # under a claim on storage, whatever the route
+QUEUED_EXCHANGE: Final = 12  # under an eviction request, whatever the route
 # A ROUTE record with this reason adds `peer` to the next hops of an expedited class queue. A QUEUE
 # record with it names the bundles that `peer` takes, and that have waited for it since then.
 QUEUED_ADDITIONAL_HOP: Final = 13

@@ -35,7 +35,7 @@ class SharedMailbox:
         """Move the bundles to their peers, in one request. None is handed over for that."""
         if self._port.begin_request() is None:
             self._sort_queue()
-            if not self._port.is_mailbox_claimed("bundles", self._service):
+            if not self._port.is_mailbox_locked("bundles", self._service):
                 self._sort_entries()
             self._port.finish_request(lambda: None)
 

@@ -7,7 +7,7 @@ from lighttime.plan.constants import ALL_LINK_TYPES, EXPEDITED, HOUR, MAX_SHORT_
 from lighttime.plan.cursor import compute_volume
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
-from lighttime.protocol.forwarding.bound_queue import ClaimDecision
+from lighttime.protocol.forwarding.bound_queue import EvictionDecision
 from lighttime.protocol.forwarding.hop_queue import Assignment, AssignmentHeap, HopQueue
 from lighttime.protocol.ltp.import_session import MAX_REPAIR_WAIT
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
@@ -261,7 +261,7 @@ class Aggregator:
     def _count_sendable(self, bundle_range: BundleRange) -> int:
         credit = self._back_pressure.credit
         holding, decision = bundle_range.holding, bundle_range.decision
-        if not isinstance(decision, ClaimDecision):
+        if not isinstance(decision, EvictionDecision):
             return credit.count_sendable(holding.traffic_class, holding.charge)
         return credit.get_free_size() // holding.charge if decision.needs_storage else 1
 
@@ -299,7 +299,9 @@ class Aggregator:
             if 0 <= slack < _MAX_LIMITING_SLACK:
                 slack_size = compute_volume(slack // SLACK_DIVISOR, schedule.rate)
                 remaining_size = min(remaining_size, slack_size)
-            is_duplicate_check = isinstance(decision, ClaimDecision) and not decision.needs_storage
+            is_duplicate_check = (
+                isinstance(decision, EvictionDecision) and not decision.needs_storage
+            )
             is_alone = is_duplicate_check or holding.green_length > 0
             # The other fragments of a submission precede the next submission.
             is_single = is_alone or (holding.is_fragment and not holding.is_series)

@@ -132,8 +132,8 @@ class Delivery:
         sequence = holding.get_sequence(first)
         return [first, end] if self.find_delivered(holding.stream, sequence, sequence + 1) else []
 
-    def can_reassemble(self, holding: Holding, number: int, claimed_size: int) -> bool:
-        """Return whether all missing fragments of the submission fit beside `claimed_size` bytes.
+    def can_reassemble(self, holding: Holding, number: int, granted_size: int) -> bool:
+        """Return whether all missing fragments of the submission fit beside `granted_size` bytes.
 
         The submission that last received a fragment can then complete and free its storage.
         """
@@ -143,7 +143,7 @@ class Delivery:
             charge -= assembly.charge
         budget = self._custodian.budget
         is_expedited = holding.priority == EXPEDITED
-        return charge + claimed_size <= budget.measure_space(
+        return charge + granted_size <= budget.measure_space(
             LOCAL_CLASS, is_expedited, charge, budget.get_stored_size()
         )
 
@@ -237,7 +237,7 @@ class Delivery:
             for sequence in range(first, first + bundle_range.count_submissions()):
                 self._assemblies.pop((bundle_range.holding.stream, sequence), None)
 
-    def hand_over(self, service: int) -> bool:
+    def move_to_mailbox(self, service: int) -> bool:
         """Move the oldest complete, unexpired submission to the bundle mailbox, or return False."""
         ready = self._ready.get(service)
         while ready is not None and ready.size:

@@ -5,7 +5,7 @@ from typing import Final
 from lighttime.plan.constants import BULK, CONTROL, EXPEDITED, NEVER
 from lighttime.protocol.aggregation import Aggregator
 from lighttime.protocol.custody.transfers import TransferTable
-from lighttime.protocol.forwarding.bound_queue import ClaimDecision
+from lighttime.protocol.forwarding.bound_queue import EvictionDecision
 from lighttime.protocol.forwarding.hop_queue import HopQueue
 from lighttime.protocol.link_choice import LinkChoice, find_urgent_block
 from lighttime.protocol.ltp.link_health import LinkHealth
@@ -257,7 +257,7 @@ class LinkScheduler:
                 now, size = self._context.now, self._aggregator.block_size
                 self._hop.state.block_end = now + self._transmitter.compute_airtime(now, size)
             decision = ranges[0].decision
-            needs_storage = not isinstance(decision, ClaimDecision) or decision.needs_storage
+            needs_storage = not isinstance(decision, EvictionDecision) or decision.needs_storage
             key, deadline = self._aggregator.block_key, self._aggregator.block_deadline
             self._transfers.start_transfer(ranges, key, deadline, needs_storage)
 

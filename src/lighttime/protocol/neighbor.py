@@ -247,7 +247,7 @@ class Neighbor:
             # A copy that a crash restores would occupy the headroom.
             services.journal.request_sync()
         grant = None if stall is None else stall.grant
-        self.back_pressure.credit.claimed_size = 0 if grant is None or grant.depth else grant.size
+        self.back_pressure.credit.granted_size = 0 if grant is None or grant.depth else grant.size
         self.back_pressure.credit.apply_advertisement(status.credit)
         self.back_pressure.handle_advertisement(has_accepted and not is_deadlocked)
         services.evictor.receive_status(self._eviction, status, has_refused)

@@ -71,7 +71,9 @@ def find_unused_path(path: Path) -> Path:
 
 
 @contextlib.contextmanager
-def claim_directory(directory: Path, command: str, output_names: Iterable[str]) -> Iterator[None]:
+def lock_output_directory(
+    directory: Path, command: str, output_names: Iterable[str]
+) -> Iterator[None]:
     """Create or reopen `directory`, and lock it against a second `command`."""
     with contextlib.ExitStack() as resources:
         try:

@@ -133,7 +133,7 @@ class Comparison:
         return self.reverse.ends_storm or (is_slower and not self.ends_storm)
 
     @property
-    def is_harmless(self) -> bool:
+    def has_no_regression(self) -> bool:
         """Whether `after` costs nothing, with enough slack for that to hold on other samples."""
         return (
             not self.is_worse
@@ -150,7 +150,7 @@ class Comparison:
         return (
             min(self._priority_slowdowns) < -MIN_LATENCY_GAIN
             or self._waste_increase < -MIN_AIRTIME_CHANGE
-            or (self._storage_increase < -MIN_STORAGE_GAIN and self.is_harmless)
+            or (self._storage_increase < -MIN_STORAGE_GAIN and self.has_no_regression)
         )
 
     @property

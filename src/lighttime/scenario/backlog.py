@@ -163,7 +163,7 @@ def _count_leading_rows(flows: list[Flow], size: int) -> Counter[str]:
     return counts
 
 
-def _find_first_claim(flows: list[Flow]) -> tuple[int, int]:
+def _find_first_request(flows: list[Flow]) -> tuple[int, int]:
     """Return the node and the size of the row that an eviction serves first."""
     *_, node, size = min(
         (-flow.priority, rows.times.item(0), index, flow.source.node, rows.sizes.item(0))
@@ -199,7 +199,9 @@ def fragment_blocked_backlogs(scenario: Scenario, plan: Plan, settings: Settings
     row_counts: Counter[str] = Counter()
     for node in blocked:
         row_counts += _count_leading_rows(storage.flows[node], max_size)
-    claimant, row_size = _find_first_claim([flow for flow in plan.flows if row_counts[flow.name]])
+    requester, row_size = _find_first_request(
+        [flow for flow in plan.flows if row_counts[flow.name]]
+    )
 
     def list_candidates(nodes: set[int], whole_size: int) -> Iterator[tuple[float, Plan]]:
         """Yield plans that fragment at `nodes`, each after its free storage per fragment."""
@@ -225,8 +227,8 @@ def fragment_blocked_backlogs(scenario: Scenario, plan: Plan, settings: Settings
     # The remaining candidates can deadlock undetected, so deadlocked nodes remain refused.
     if best_storage.find_deadlocked_nodes() or not best_storage.find_undeliverable_nodes():
         return best_plan
-    # Equal fragments of the first claim take less overhead, and none at its neighbors still less.
-    candidates = chain(list_candidates(blocked, row_size), list_candidates({claimant}, row_size))
+    # Equal fragments of the first request take less overhead, and none at its neighbors still less.
+    candidates = chain(list_candidates(blocked, row_size), list_candidates({requester}, row_size))
     return _choose_candidate(best_plan, candidates)
 
 

@@ -48,7 +48,7 @@ from lighttime.scenario.intervals import (
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.products import change_products, list_priority_changes
-from lighttime.scenario.revisions import find_believed_contacts, merge_revisions
+from lighttime.scenario.revisions import find_sender_known_contacts, merge_revisions
 from lighttime.scenario.run_config import Crash, PayloadMode, PlanRevision, RunConfig
 from lighttime.scenario.traffic_limit import check_traffic_limit
 from lighttime.scenario.usable_time import restore_schedule
@@ -93,7 +93,7 @@ def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, Conta
     for fault in scenario.faults:
         actual = apply_fault(actual, fault)
     actual = remove_reacquisitions(actual, scenario.plan, scenario.faults)
-    believed = find_believed_contacts(scenario.plan, scenario.revisions)
+    believed = find_sender_known_contacts(scenario.plan, scenario.revisions)
     believed, actual = remove_antenna_conflicts(scenario.plan, believed, actual)
     if actual is planned:
         return believed, actual

@@ -60,7 +60,7 @@ def build_revised_plan(
     return replace(plan, contacts=in_force), revisions
 
 
-def find_believed_contacts(plan: Plan, revisions: list[PlanRevision]) -> ContactTable:
+def find_sender_known_contacts(plan: Plan, revisions: list[PlanRevision]) -> ContactTable:
     """Return `plan.contacts`, as known at the time to each transmitter.
 
     The two differ where an update reallocates the antenna that a transmission needs on arrival.

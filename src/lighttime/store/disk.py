@@ -275,8 +275,8 @@ class DiskStore:
                 return position
         return self._wait_for_extent(size)
 
-    def claim_extent(self, position: int, size: int) -> None:
-        self._payloads.claim_extent(position, size)
+    def retain_extent(self, position: int, size: int) -> None:
+        self._payloads.retain_extent(position, size)
 
     def free_extent(self, position: int, size: int) -> None:
         self._payloads.free_extent(position, size)

@@ -103,32 +103,32 @@ class ExtentAllocator:
         # Small extents are cut from this range, which has storage, without a search.
         self._slab_position = self._slab_size = 0
         self._growth_end = 0  # the next growth usually continues here
-        self._claims: set[tuple[int, int]] = set()
+        self._retained: set[tuple[int, int]] = set()
         self._backed = FreeRanges()
         self._unbacked = FreeRanges()
         self._deferred: list[tuple[int, int, int]] = []  # heap of (ticket, position, size)
 
-    def claim_extent(self, position: int, size: int) -> None:
+    def retain_extent(self, position: int, size: int) -> None:
         if not self.is_recovering:
             raise RuntimeError(
-                "claim_extent must precede allocate_extent, free_extent and is_disk_full"
+                "retain_extent must precede allocate_extent, free_extent and is_disk_full"
             )
-        self._claims.add((position, size))
+        self._retained.add((position, size))
 
     def finish_recovery(self) -> list[tuple[int, int]]:
-        """Free all ranges that were not claimed, and return them as (position, size)."""
-        gaps = _list_gaps([*self._claims])
+        """Free all ranges that were not retained, and return them as (position, size)."""
+        gaps = _list_gaps([*self._retained])
         for position, size in gaps:
             self._unbacked.add_range(position, size)
-        self.used_size += sum(size for _, size in self._claims)
-        self._claims.clear()
+        self.used_size += sum(size for _, size in self._retained)
+        self._retained.clear()
         self.is_recovering = False
         return gaps
 
     def list_used_extents(self) -> list[tuple[int, int]]:
-        """Return the claimed or allocated ranges that have not been freed, as (position, size)."""
+        """Return the retained or allocated ranges that have not been freed, as (position, size)."""
         if self.is_recovering:
-            return sorted(self._claims)
+            return sorted(self._retained)
         free = self._backed.list_ranges() + self._unbacked.list_ranges()
         free += [(position, size) for _, position, size in self._deferred]
         return _list_gaps([*free, (self._slab_position, self._slab_size)])

@@ -65,7 +65,7 @@ class Store(Protocol):
         """
 
     def list_used_extents(self) -> list[tuple[int, int]]:
-        """Return the claimed or allocated ranges that have not been freed, as (position, size)."""
+        """Return the retained or allocated ranges that have not been freed, as (position, size)."""
 
     def commit(self, records: bytes, ledger_rows: bytes, *, snapshot: bool, wait: bool) -> int:
         """Make earlier payload writes, then `records` and `ledger_rows`, durable atomically.
@@ -99,10 +99,10 @@ class Store(Protocol):
         While this disk or the mirror's is full, wait, and finally raise DiskFullError.
         """
 
-    def claim_extent(self, position: int, size: int) -> None:
+    def retain_extent(self, position: int, size: int) -> None:
         """After `recover`, mark an earlier allocated extent, or adjacent ones, as in use.
 
-        All claims precede the first `allocate_extent`, `free_extent` or `describe_full_disk`.
+        All calls precede the first `allocate_extent`, `free_extent` or `describe_full_disk`.
         """
 
     def free_extent(self, position: int, size: int) -> None:

@@ -111,8 +111,8 @@ class MemoryStore:
         self._allocator.reclaim_extents(self._durable_ticket)
         return self._allocator.allocate_extent(size)
 
-    def claim_extent(self, position: int, size: int) -> None:
-        self._allocator.claim_extent(position, size)
+    def retain_extent(self, position: int, size: int) -> None:
+        self._allocator.retain_extent(position, size)
 
     def free_extent(self, position: int, size: int) -> None:
         self._allocator.free_extent(position, size, self._get_issued_ticket())

@@ -55,7 +55,7 @@ class PayloadFile:
         self._timed_out_pages: set[int] = set()  # of `reread_payload`, until their next write
         self._unstored: dict[Piece, bytes] = {}  # repaired pieces that the disk does not return
         self.create_barrier: BarrierFactory | None = None
-        # The previous process may have left unsynced bytes in extents that this one claims.
+        # The previous process may have left unsynced bytes in extents that this one retains.
         self._group.is_payload_dirty = self._size > 0
 
     def take_group(self) -> CommitGroup:
@@ -193,8 +193,8 @@ class PayloadFile:
         self._buffer.flush_writes()
         return self._fd
 
-    def claim_extent(self, position: int, size: int) -> None:
-        self._allocator.claim_extent(position, size)
+    def retain_extent(self, position: int, size: int) -> None:
+        self._allocator.retain_extent(position, size)
         if position + size > self._size:  # a restored file ends with its last mirrored piece
             self._size = position + size
             os.ftruncate(self._fd, self._size)
@@ -220,7 +220,7 @@ class PayloadFile:
         file_io.punch_hole(self._fd, position, size)
 
     def finish_recovery(self) -> None:
-        """On the first call, free all ranges that were not claimed."""
+        """On the first call, free all ranges that were not retained."""
         if not self._allocator.is_recovering:
             return
         gaps = self._allocator.finish_recovery()

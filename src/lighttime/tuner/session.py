@@ -242,7 +242,7 @@ class TuningSession:
         if not (costs or all(item.delivers_more for item in changes)):
             costs = search.describe_stress_costs(changes, self._list_survived_crashes(changes))
         if costs:
-            cures = search.select_cures(changes, costs)
+            cures = search.select_delivery_improvements(changes, costs)
             changes = search.verify_changes(cures, fresh_samples, required_samples)
         # A second search sees only the failures of the first result, which favors any other.
         # Without fewer misses, a new validation would only be a second chance to pass.
@@ -272,8 +272,8 @@ class TuningSession:
         has_later_stages = outcome and outcome.is_on_time and result.is_search_finished
         later_trials = self._losses.list_later_trials(result.settings) if has_later_stages else []
         runner.idle_trials = start_trials + later_trials
-        is_promising = not outcome or outcome.is_on_time
-        early_trials = trials if is_promising else trials[:FIRST_BATCH_COUNT]
+        should_start_all_trials = not outcome or outcome.is_on_time
+        early_trials = trials if should_start_all_trials else trials[:FIRST_BATCH_COUNT]
         with runner.run_in_background(own_trials + early_trials):
             result.confirmation = self._confirm(result.settings)
         if result.confirmation:
@@ -365,6 +365,6 @@ class TuningSession:
             return
         for stresses in stress_series:
             sized.sacrifices.append(
-                sizing.find_sacrifice(runner, settings, sized.settings, stresses)
+                sizing.describe_first_failed_stress(runner, settings, sized.settings, stresses)
             )
         result.sizing = sized

@@ -11,7 +11,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import parse_duration
-from lighttime.replay.log import claim_directory
+from lighttime.replay.log import lock_output_directory
 from lighttime.replay.runner import Observer, open_runner
 from lighttime.replay.samples import SampleModel
 from lighttime.replay.worker import Trial
@@ -115,7 +115,7 @@ def tune_scenario(
     fixed_keys = FixedKeys(scenario.plan, patterns)
     model, findings = _build_model(scenario, options, observer)
     result = TuningResult(scenario.settings, scenario.settings, findings)
-    with claim_directory(directory, "tune", OUTPUT_NAMES):
+    with lock_output_directory(directory, "tune", OUTPUT_NAMES):
         _derive_from_plan(model, options, result)
         if not options.is_plan_only:
             confirm = partial(

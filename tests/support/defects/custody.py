@@ -16,7 +16,12 @@ from lighttime.protocol.forwarding.class_forwarder import ClassForwarder
 from tests.support import audit_cases
 from tests.support.audit_cases import RELAY
 from tests.support.defects.registry import register_defect
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 
 
 def make_lost_signal_run_config():
@@ -32,7 +37,9 @@ def make_short_lifetime_run_config():
     """The link is slower than planned, so the bundle arrives after its lifetime."""
     flow = make_flow("rover", "relay", lifetime=20)
     fault = make_fault("rover", "relay", delay=30)
-    return make_run_config(both_ways("rover", "relay", 0, 900), [flow], faults=[fault])
+    return make_run_config(
+        make_bidirectional_contacts("rover", "relay", 0, 900), [flow], faults=[fault]
+    )
 
 
 @register_defect(audit_cases.make_full_run_config, "delivery.undecided")

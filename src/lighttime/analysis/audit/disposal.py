@@ -99,17 +99,17 @@ def check_disposals(shard: Shard) -> None:
         _check_expiries(shard, expired)
 
 
-def check_unforwarded_claims(flows: FlowTable, evidence: Evidence, findings: Findings) -> None:
+def check_unforwarded_reports(flows: FlowTable, evidence: Evidence, findings: Findings) -> None:
     """Check the reports which state that no copy went on from the reporting node.
 
-    A relay has no record of an earlier copy that it released, so its claim does not cover that.
+    A relay has no record of an earlier copy that it released, so its report does not cover that.
     """
-    claims = evidence["expiries"][evidence["expiries"].is_unforwarded > 0]
-    if len(claims):
+    reports = evidence["expiries"][evidence["expiries"].is_unforwarded > 0]
+    if len(reports):
         forwards, releases = evidence["forwards"], evidence["releases"]
-        overlay = Overlay([claims, forwards, releases], ("node", "stream", "offset"))
-        claimed = overlay.split_records(claims)
-        is_relay = claimed.node != flows.find_endpoints(claimed.stream)[0]
-        is_valid = ~overlay.find_records(forwards, claimed).is_found
-        is_valid |= is_relay & overlay.find_records(releases, claimed).is_found
-        findings.require("delivery.false_report", claimed, is_valid)
+        overlay = Overlay([reports, forwards, releases], ("node", "stream", "offset"))
+        reported = overlay.split_records(reports)
+        is_relay = reported.node != flows.find_endpoints(reported.stream)[0]
+        is_valid = ~overlay.find_records(forwards, reported).is_found
+        is_valid |= is_relay & overlay.find_records(releases, reported).is_found
+        findings.require("delivery.false_report", reported, is_valid)

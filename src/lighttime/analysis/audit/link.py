@@ -224,14 +224,14 @@ def _check_losses(evidence: Evidence, findings: Findings, lost: Table) -> None:
     An unscripted restart loses frames in flight, and records of receptions.
     """
     nodes, restarts = evidence["nodes"], evidence["restarts"]
-    is_excused = np.zeros(len(lost), bool)
+    is_loss_explained = np.zeros(len(lost), bool)
     for ends in (lost.node, lost.peer):
         node = join_table(nodes, node=ends)
-        is_excused |= ~node.is_found | (node.end_time <= lost.due_time)
-        is_excused |= np.isin(ends, restarts.node[restarts.scripted == 0])
-    is_excused |= np.isin(lost.peer, evidence["early_failures"].node)
+        is_loss_explained |= ~node.is_found | (node.end_time <= lost.due_time)
+        is_loss_explained |= np.isin(ends, restarts.node[restarts.scripted == 0])
+    is_loss_explained |= np.isin(lost.peer, evidence["early_failures"].node)
     lost.set_columns(time=lost.start)
-    findings.require("link.unreceived", lost, is_excused)
+    findings.require("link.unreceived", lost, is_loss_explained)
 
 
 def match_receptions(evidence: Evidence, findings: Findings) -> IntArray:

@@ -6,7 +6,7 @@ import numpy as np
 
 from lighttime.analysis.audit.copies import check_copies
 from lighttime.analysis.audit.custody import check_transfers, collect_transfers
-from lighttime.analysis.audit.disposal import check_disposals, check_unforwarded_claims
+from lighttime.analysis.audit.disposal import check_disposals, check_unforwarded_reports
 from lighttime.analysis.audit.evidence import Evidence, StageResult
 from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.host_records import HostRecords
@@ -104,7 +104,7 @@ def audit_bundles(flows: FlowTable, evidence: Evidence, findings: Findings) -> E
     submissions = outcome_audit.classify_submissions()
     planned = flows.find_submissions(submissions.stream, submissions.first)
     deadlines = np.where(planned.is_found, planned.deadline, NEVER)
-    check_unforwarded_claims(flows, evidence, findings)
+    check_unforwarded_reports(flows, evidence, findings)
     check_client_labels(evidence, findings)
     check_backdated_offers(evidence, findings)
     receipts = mark_repeated_receipts(evidence["receipts"], flows)

@@ -165,7 +165,7 @@ class Launcher:
         self, resources: contextlib.ExitStack, run_config: RunConfig, manifest: Manifest
     ) -> None:
         self._run_id = manifest.layout.run_id
-        directory = provisioning.claim_run_directory(resources, self.run_directory)
+        directory = provisioning.lock_run_directory(resources, self.run_directory)
         self._announce_launcher(resources, directory)
         provisioning.write_run_files(directory, run_config, manifest)
 

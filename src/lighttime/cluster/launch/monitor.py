@@ -352,19 +352,19 @@ class Monitor:
                 if (directory / name).exists():
                     sync_tree(directory / name)
         elif has_mailboxes:
-            self._claim_mailboxes(directory)
+            self._assign_collector(directory)
 
-    def _claim_mailboxes(self, directory: Path) -> None:
+    def _assign_collector(self, directory: Path) -> None:
         """Let only one run directory serve receivers, whose acknowledgements no host learns."""
         collector_id = read_manifest(directory).collector_id
 
-        def is_claimed_elsewhere(index: int, host: Host) -> bool:
+        def has_other_collector(index: int, host: Host) -> bool:
             with self._tolerate_idle_host(index):
-                return isinstance(host, RemoteHost) and not host.claim_mailboxes(collector_id)
+                return isinstance(host, RemoteHost) and not host.assign_collector(collector_id)
             return False
 
         # Concurrent launchers ask the hosts in the same order, so one of them succeeds.
-        if any(is_claimed_elsewhere(*item) for item in enumerate(self.deployment.hosts)):
+        if any(has_other_collector(*item) for item in enumerate(self.deployment.hosts)):
             path = directory / ACKNOWLEDGED_DIRECTORY_NAME / UNKNOWN_MARKER_NAME
             create_directory(path.parent)
             write_record(path, "another run directory collected first")

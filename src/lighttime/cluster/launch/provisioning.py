@@ -223,7 +223,7 @@ def check_run_directory(run_directory: Path) -> None:
         raise InputError(f"{run_directory}: exists and is not an empty directory")
 
 
-def claim_run_directory(resources: contextlib.ExitStack, run_directory: Path) -> Path:
+def lock_run_directory(resources: contextlib.ExitStack, run_directory: Path) -> Path:
     """Create and pin `run_directory`. Of several concurrent calls, one succeeds."""
     try:
         create_directory(run_directory)

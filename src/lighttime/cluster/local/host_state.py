@@ -34,7 +34,7 @@ STATUS_EARLY_EXIT_COUNT: Final = STATUS_ERROR_COUNT + 2
 STATUS_EXIT_CAUSE: Final = STATUS_ERROR_COUNT + 3
 STATUS_FORK_TIME: Final = STATUS_ERROR_COUNT + 4  # `time.monotonic_ns()`; in a backoff, its end
 # Raise it when a build has other shared memory or messages than one with the same version number.
-_RUNTIME_REVISION: Final = 5
+_RUNTIME_REVISION: Final = 6
 _ROW_WIDTH: Final = context.STATUS_WIDTH + 8
 _SHARED_MEMORY_DIRECTORY: Final = "/dev/shm"
 _PROGRESS_FIELDS: Final = ("plan_time", "delivered_count", "delivered_bytes", "stored_bytes")
@@ -140,7 +140,7 @@ class HostState:
         self.served_path = self.control_directory / "served.json"  # see `Host.record_service`
         self.old_disk_path = self.control_directory / "old-disk"  # see `RestoreGuard`
         self.removed_path = self.control_directory / "removed"  # exists once stores are deleted
-        self.collector_path = self.control_directory / "collector.json"  # see `ClaimMailboxes`
+        self.collector_path = self.control_directory / "collector.json"  # see `AssignCollector`
         self.failure_path = self.control_directory / "failure.json"
         self.snapshot_path = self.control_directory / "status.json"
         self.supervisor_log_path = self.log_directory / "supervisor.txt"

@@ -200,8 +200,8 @@ class RequestServer:
                 self._get_run(run_id).end_epoch(epoch)
             case messages.SuspendNodes(run_id, epoch):
                 self._get_run(run_id).suspend_nodes(epoch)
-            case messages.ClaimMailboxes(run_id, collector_id):
-                return self._claim_mailboxes(self._get_run(run_id), collector_id)
+            case messages.AssignCollector(run_id, collector_id):
+                return self._assign_collector(self._get_run(run_id), collector_id)
             case messages.RemoveRun(run_id):
                 self._remove_run(self._get_run(run_id))
         return None
@@ -234,7 +234,7 @@ class RequestServer:
                 return list(state.ledger_directory.glob("*.parquet"))
             return state.write_end_of_run(partial(list_result_files, state))
 
-    def _claim_mailboxes(self, host: LocalHost, collector_id: str) -> bool:
+    def _assign_collector(self, host: LocalHost, collector_id: str) -> bool:
         path = host.state.collector_path
         with hold_file_lock(host.state.control_directory / EXPORT_LOCK_NAME):
             if not path.exists():

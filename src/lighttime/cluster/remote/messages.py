@@ -23,7 +23,7 @@ from lighttime.store.payload_ranges import read_payload_ranges
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 9
+PROTOCOL_VERSION: Final = 10
 HEARTBEAT_INTERVAL_S: Final = 0.5
 TRIAL_RESULT_NAME: Final = "result"
 _CHUNK_SIZE: Final = 1 << 20
@@ -181,7 +181,7 @@ class CollectHeldBundles(RunRequest, frozen=True):
     reads_mirrors: bool
 
 
-class ClaimMailboxes(RunRequest, frozen=True):
+class AssignCollector(RunRequest, frozen=True):
     """The reply is whether `collector_id` is the first that has been sent for the run."""
 
     collector_id: str
@@ -217,7 +217,7 @@ AnyRequest = (
     | CollectResults
     | CollectOpenLedgers
     | CollectHeldBundles
-    | ClaimMailboxes
+    | AssignCollector
     | RemoveRun
 )
 

@@ -225,9 +225,9 @@ class RemoteHost(DaemonClient):
         )
         self.download_files(directory, ("held",))
 
-    def claim_mailboxes(self, collector_id: str) -> bool:
+    def assign_collector(self, collector_id: str) -> bool:
         """Return False if another run directory may have served the ended run's receivers."""
-        reply = self.send_request(messages.ClaimMailboxes(self._run_id, collector_id))
+        reply = self.send_request(messages.AssignCollector(self._run_id, collector_id))
         return msgspec.msgpack.decode(reply, type=bool)
 
     def remove_run(self) -> None:

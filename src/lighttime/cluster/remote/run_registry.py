@@ -193,7 +193,7 @@ class RunRegistry:
                     if not self._closed.is_set():
                         host.restart_supervisor()
                 update_old_disk_marker(host.state)
-                if time.monotonic() >= peer_check_time and self._consult_peers(host, failover):
+                if time.monotonic() >= peer_check_time and self._fetch_peer_state(host, failover):
                     peer_check_time = time.monotonic() + _PEER_CHECK_INTERVAL_S
             except (OSError, InputError, RunError) as error:
                 _logger.warning("run %s: %s", run_id, error)
@@ -314,7 +314,7 @@ class RunRegistry:
             )
             host.missing_voters = missing_voters
 
-    def _consult_peers(self, host: VotingHost, failover: Failover) -> bool:
+    def _fetch_peer_state(self, host: VotingHost, failover: Failover) -> bool:
         """Learn from the other hosts what a launcher, which may be dead, would say.
 
         Return False while this host's nodes still lack a paced run's wall clock.

@@ -17,7 +17,7 @@ from lighttime.emulator.checkpoints.files import CheckpointId
 from lighttime.emulator.checkpoints.keeper import read_inventory
 from lighttime.emulator.checkpoints.period import read_period_variable
 from lighttime.emulator.context import CoordinatorContext
-from lighttime.emulator.sync.scheduler import Schedule
+from lighttime.emulator.sync.scheduler import DispatchState
 from lighttime.emulator.sync.table import (
     CHECKPOINT_GENERATION,
     CHECKPOINT_NUMBER,
@@ -55,7 +55,7 @@ class HostProgress(msgspec.Struct, array_like=True, frozen=True, tag=2):
     has_left: bool = False  # it takes no further step
 
 
-def have_nodes_reported(schedule: Schedule) -> bool:
+def have_nodes_reported(schedule: DispatchState) -> bool:
     """Return whether all nodes have reported in the current generation."""
     return bool((schedule.generations[schedule.nodes] == schedule.header[GENERATION]).all())
 
@@ -63,7 +63,7 @@ def have_nodes_reported(schedule: Schedule) -> bool:
 class CheckpointBarrier:
     """The caller sends each new value of `progress` to the other hosts, after all their frames."""
 
-    def __init__(self, context: CoordinatorContext, schedule: Schedule) -> None:
+    def __init__(self, context: CoordinatorContext, schedule: DispatchState) -> None:
         self.progress = HostProgress(secrets.randbits(62), context.reached_time)
         self.has_started = False  # a host has run events, so no other can restart alone
         self._context = context

@@ -295,7 +295,7 @@ class NodeCheckpoints:
             raise _InvalidCheckpointError(str(error)) from error
         _logger.warning("continuing from the checkpoint at plan time %d", node.now)
         for position, size in content.extents:
-            store.claim_extent(position, size)
+            store.retain_extent(position, size)
         node.committer.sync_ticket = node.committer.signal_ticket = 0  # of the earlier store
         node.record_failure(-1, FAILED_PROCESS)
         node.restore_payloads()

@@ -23,7 +23,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 from numpy.typing import NDArray
 
-from lighttime.emulator.pattern import get_pad
+from lighttime.emulator.pattern import get_payload_pattern
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.disk import DiskStore
 from lighttime.store.memory import MemoryStore
@@ -102,7 +102,7 @@ class SharedObjects:
         self.keys: dict[int, str] = {}  # by the identity of the object
         self.containers: dict[str, object] = {}  # those of `objects` that have a built-in type
         self._add_members("input", run_config)
-        self._add_object("pad", get_pad())
+        self._add_object("pad", get_payload_pattern())
         for module_name, module in sorted(sys.modules.items()):
             if module_name.startswith(_STATE_MODULES):
                 for name, value in vars(module).items():

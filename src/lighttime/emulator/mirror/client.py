@@ -64,7 +64,7 @@ class MirrorClient(SessionClient):
         is_stopping: Callable[[], bool] = lambda: False,
     ) -> None:
         super().__init__(f"the mirror session of node {node}", key, run_id, self._report_outage)
-        self._claim = protocol.Open(run_id, node, "", epoch, 0, 0)
+        self._open_request = protocol.Open(run_id, node, "", epoch, 0, 0)
         self._initial_members = [Member(host), *(Member(address.host) for address in addresses)]
         self._previous_hosts = [address.host for address in previous_addresses]
         self._candidates = [*addresses, *spare_addresses]
@@ -101,7 +101,7 @@ class MirrorClient(SessionClient):
                 connect_mirror,
                 lambda: [host for host in self._addresses if host not in selection.replicas],
             )
-        self._claim = replace(self._claim, term=state.term, nonce=state.nonce)
+        self._open_request = replace(self._open_request, term=state.term, nonce=state.nonce)
         self._members = state.members = selection.list_members(self._initial_members)
 
     def start_replication(self, writer: LogWriter) -> None:
@@ -120,7 +120,7 @@ class MirrorClient(SessionClient):
         writer.attach_mirrors(self._members, links.enqueue_frame, record_sync)
         context = LinkContext(
             self._key,
-            self._claim,
+            self._open_request,
             writer,
             first_sync,
             links.has_substitute,
@@ -148,7 +148,7 @@ class MirrorClient(SessionClient):
         def fetch_missing(host: str, connection: BlockingConnection) -> None:
             unreadable_pages[host] = fetch_missing_pieces(connection, node, missing, store_range)
 
-        node = self._claim.node
+        node = self._open_request.node
         missing = {piece[0]: piece for piece in pieces}
         unreadable_pages: dict[str, set[int]] = {}  # by host
         self._visit_hosts(list_pending_hosts, fetch_missing, self._open_connection, list)
@@ -210,9 +210,11 @@ class MirrorClient(SessionClient):
         connection: BlockingConnection,
     ) -> ReplicaState:
         sequence = state.selection.history.confirmed_sequence
-        claim = replace(self._claim, host=host, nonce=state.nonce, confirmed_sequence=sequence)
+        open_request = replace(
+            self._open_request, host=host, nonce=state.nonce, confirmed_sequence=sequence
+        )
         while isinstance(
-            reply := open_mirror(connection, replace(claim, term=state.term), progress),
+            reply := open_mirror(connection, replace(open_request, term=state.term), progress),
             protocol.TermRejected,
         ):
             state.term = reply.term + 1

@@ -50,9 +50,9 @@ class LinkContext(NamedTuple):
     """What the links of one incarnation share."""
 
     key: bytes
-    claim: protocol.Open  # each link sets the host and the sequence numbers
+    open_request: protocol.Open  # each link sets the host and the sequence numbers
     writer: LogWriter
-    first_sync: threading.Event  # set once the store has a frame of the claim's term
+    first_sync: threading.Event  # set once the store has a frame of the requested term
     has_substitute: Callable[["MirrorLink"], bool]  # another mirror can commit
     report_change: Callable[[], None]  # of `error`, `full_disk` or `is_streaming`
     report_progress: Callable[[], None]
@@ -70,9 +70,9 @@ class MirrorLink(SessionClient):
     def __init__(
         self, address: MirrorAddress, context: LinkContext, incomplete_pieces: Iterable[Piece]
     ) -> None:
-        claim = context.claim
-        description = f"the mirror session of node {claim.node}"
-        super().__init__(description, context.key, claim.run_id, self._record_error)
+        open_request = context.open_request
+        description = f"the mirror session of node {open_request.node}"
+        super().__init__(description, context.key, open_request.run_id, self._record_error)
         self.address = address
         self.error = ""  # the cause of a lasting outage
         self.full_disk = ""  # its description
@@ -139,7 +139,7 @@ class MirrorLink(SessionClient):
             self._stream_frames(connection)
         except OSError as error:
             if self.is_streaming and not self._closing.is_set():
-                node = self._context.claim.node
+                node = self._context.open_request.node
                 _logger.warning("node %d lost its mirror connection: %s", node, error)
             raise
         finally:
@@ -151,17 +151,19 @@ class MirrorLink(SessionClient):
     def _open_mirror(self, connection: BlockingConnection) -> protocol.Opened:
         self._progress.step_count = 0
         history = self._replica.get_history()
-        claim = replace(
-            self._context.claim,
+        open_request = replace(
+            self._context.open_request,
             host=self.address.host,
             sequence=history.sequence,
             confirmed_sequence=history.confirmed_sequence,
             synced_sequence=self.synced_sequence,
             is_optional=self._context.has_substitute(self),
         )
-        opened = open_mirror(connection, claim, self._progress)
+        opened = open_mirror(connection, open_request, self._progress)
         if isinstance(opened, protocol.TermRejected):
-            raise FencedError(f"another incarnation of node {claim.node} has taken over its mirror")
+            raise FencedError(
+                f"another incarnation of node {open_request.node} has taken over its mirror"
+            )
         self.full_disk = ""
         return opened
 
@@ -336,6 +338,6 @@ class MirrorLink(SessionClient):
                 missing[piece[0]] = piece
         if missing:
             with self._open_connection(self.address) as other:
-                node = self._context.claim.node
+                node = self._context.open_request.node
                 is_unreadable |= bool(fetch_missing_pieces(other, node, missing, store_range))
         self._incomplete_pieces = set(missing.values()) if is_unreadable else set()

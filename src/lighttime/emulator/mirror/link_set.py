@@ -180,7 +180,12 @@ class LinkSet:
         self._spares.append(old.address)
         _logger.warning(
             "node %d moves a mirror from host %s to host %s: %s",
-            *(self._context.claim.node, old.address.host, new.address.host, _describe_lag(watch)),
+            *(
+                self._context.open_request.node,
+                old.address.host,
+                new.address.host,
+                _describe_lag(watch),
+            ),
         )
         with self._context.writer.replica_lock:  # no frame is being queued
             self._watches = [_Watch(new) if item is watch else item for item in self._watches]

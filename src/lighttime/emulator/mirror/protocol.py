@@ -39,7 +39,7 @@ class Open(_Message):
 
 
 class TermRejected(_Message):
-    """Another incarnation has claimed `term`. A recovering node then claims a higher one."""
+    """Another incarnation has requested `term`. A recovering node then requests a higher one."""
 
     term: int
 

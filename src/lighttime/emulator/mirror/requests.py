@@ -27,9 +27,9 @@ class SessionProgress:
 
 
 def open_mirror(
-    connection: BlockingConnection, claim: protocol.Open, progress: SessionProgress
+    connection: BlockingConnection, open_request: protocol.Open, progress: SessionProgress
 ) -> protocol.Opened | protocol.TermRejected:
-    send_message(connection, claim)
+    send_message(connection, open_request)
     while isinstance(reply := receive_message(connection), protocol.Verifying):
         progress.record_step()
     if isinstance(reply, protocol.TermRejected):

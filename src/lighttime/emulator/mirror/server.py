@@ -211,10 +211,10 @@ class _Session:
 
     def serve_requests(self, first_request: protocol.Open) -> None:
         """Handle requests until a later session takes over."""
-        claim: protocol.Message = first_request
-        while not self._take_ownership(claim):
+        open_request: protocol.Message = first_request
+        while not self._take_ownership(open_request):
             fcntl.flock(self._owner_fd, fcntl.LOCK_UN)
-            claim = receive_message(self._connection)
+            open_request = receive_message(self._connection)
         while True:
             fcntl.flock(self._owner_fd, fcntl.LOCK_UN)
             timeout = _DISK_POLL_SECONDS if self._is_disk_full else VERIFY_INTERVAL_SECONDS
@@ -285,17 +285,17 @@ class _Session:
         file_io.read_padded(self._owner_fd, 0, memoryview(data))
         magic, *fields, _ = _OWNER.unpack(data)
         owner = Owner(*fields) if magic == _OWNER_MAGIC else Owner()
-        claim = Owner(request.epoch, request.term, request.nonce)
-        term = find_blocking_term(claim, owner, History(), self._min_epoch)
+        candidate = Owner(request.epoch, request.term, request.nonce)
+        term = find_blocking_term(candidate, owner, History(), self._min_epoch)
         if term is None:
             history = self._open_replica()
-            term = find_blocking_term(claim, owner, history, self._min_epoch)
+            term = find_blocking_term(candidate, owner, history, self._min_epoch)
         if term is not None:
             send_message(self._connection, protocol.TermRejected(term))
             return False
         state = ReplicaState(history, self._identity.epoch, self._identity.host)
         state = self._inspect_state(state, request)
-        self._owner = _OWNER.pack(_OWNER_MAGIC, *claim, secrets.randbits(64))
+        self._owner = _OWNER.pack(_OWNER_MAGIC, *candidate, secrets.randbits(64))
         file_io.write_range(self._owner_fd, 0, self._owner)
         file_io.sync_file(self._owner_fd)
         if magic != _OWNER_MAGIC:
@@ -305,7 +305,7 @@ class _Session:
             self._record_payload_mtime(self._replica)
             damaged_pieces = self._replica.find_damaged_pieces()
         self._identity = msgspec.structs.replace(self._identity, host=request.host)
-        if self._replica is not None and history.get_version()[:2] == claim[:2]:
+        if self._replica is not None and history.get_version()[:2] == candidate[:2]:
             self._record_sync(self._replica)  # the node takes the reply for `Synced`
         send_message(self._connection, protocol.Opened(state, damaged_pieces))
         return True

@@ -15,7 +15,7 @@ from lighttime.emulator.sync.scheduler import (
     GRANT_COUNT,
     OPEN_GENERATION,
     UNREPORTED_COUNT,
-    create_schedule,
+    create_dispatch_state,
     run_scheduler,
 )
 from lighttime.emulator.sync.slot_control import SlotControl, choose_spin_time, count_runnable_tasks
@@ -45,7 +45,7 @@ class Coordinator:
         loop = EventLoop()
         self._sleeper = Sleeper(table, table.coordinator, loop)
         is_local = np.array(context.node_hosts) == context.host
-        self._schedule = create_schedule(table, np.flatnonzero(is_local).tolist())
+        self._schedule = create_dispatch_state(table, np.flatnonzero(is_local).tolist())
         self._graph = build_contact_graph(context.run_config, is_local)
         self._barrier = (
             CheckpointBarrier(context, self._schedule) if context.can_roll_back() else None

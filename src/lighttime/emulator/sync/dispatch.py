@@ -112,7 +112,7 @@ def _find_entry(slots: int, number: int) -> tuple[int, int]:
 
 
 @compile_kernel
-def _claim_entry(slots: int, address: int, entry: int) -> bool:
+def _take_entry(slots: int, address: int, entry: int) -> bool:
     """Return False if the node has left the queue. Entries are hints; its wait state decides."""
     compare_exchange_word(address, entry, 0)
     return compare_exchange_word(slots - (entry >> _SLOT_BITS), QUEUED, IN_FUTEX) == QUEUED
@@ -142,13 +142,13 @@ def fill_slots(slots: int, wake_descriptor: int) -> None:
                 return
             now = read_monotonic_time(slots - WORD_SIZE * ROW_WIDTH)
             deadline = deadline or now + _FILL_DELAY  # owners that poll are faster
-            if now >= deadline and _claim_entry(slots, address, entry):
+            if now >= deadline and _take_entry(slots, address, entry):
                 _pass_slot(slots, number, entry >> _SLOT_BITS, now, wake_descriptor)
     while not open_count:
         address, entry = _find_entry(slots, 1)
         if not entry:
             return
-        if _claim_entry(slots, address, entry):
+        if _take_entry(slots, address, entry):
             wake_process(slots - (entry >> _SLOT_BITS), wake_descriptor)
 
 
@@ -200,7 +200,7 @@ def _poll_queue(slots: int, row: int, wake_descriptor: int) -> None:
         if is_open and entry:
             delay = 0 if entry & _SLOT_MASK == number else _STEAL_DELAY
             is_due = now >= empty_time + (_HUB_DELAY if is_hub else delay)
-            if is_due and _claim_entry(slots, address, entry):
+            if is_due and _take_entry(slots, address, entry):
                 begin_sleep(row)  # or else a grant would make it run beside the new owner
                 _pass_slot(slots, number, entry >> _SLOT_BITS, now, wake_descriptor)
                 return

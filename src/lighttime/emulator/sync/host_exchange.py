@@ -18,7 +18,7 @@ from lighttime.emulator.sync.frame_relay import FrameRelay, HostLink
 from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.rounds import Round, Rounds
-from lighttime.emulator.sync.scheduler import UNREPORTED_COUNT, Schedule
+from lighttime.emulator.sync.scheduler import UNREPORTED_COUNT, DispatchState
 from lighttime.emulator.sync.table import GENERATION, HAS_INPUT, IS_CLOSING
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import IntArray
@@ -69,7 +69,7 @@ class HostExchange(MeshHandler):
     def __init__(
         self,
         context: CoordinatorContext,
-        schedule: Schedule,
+        schedule: DispatchState,
         loop: EventLoop,
         sleeper: Sleeper,
         barrier: CheckpointBarrier | None,

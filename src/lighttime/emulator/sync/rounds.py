@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from lighttime.emulator.sync.lookahead import build_contact_graph, compute_safe_times
-from lighttime.emulator.sync.scheduler import Schedule
+from lighttime.emulator.sync.scheduler import DispatchState
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
@@ -35,7 +35,7 @@ class Rounds:
     """`host_nodes` has the nodes of each other host."""
 
     def __init__(
-        self, run_config: RunConfig, schedule: Schedule, host_nodes: dict[int, IntArray]
+        self, run_config: RunConfig, schedule: DispatchState, host_nodes: dict[int, IntArray]
     ) -> None:
         node_count = len(run_config.plan.nodes)
         self._schedule = schedule

@@ -179,7 +179,7 @@ class TcpclConnection:
             self._pending_removal()
             self._pending_removal = None
         data = None
-        if self._session.can_send() and port.claim_mailbox("bundles", service, self._owner):
+        if self._session.can_send() and port.lock_mailbox("bundles", service, self._owner):
             data = self._read_next_bundle(service)
         # Sending may start another request, which a durability callback must not do.
         port.finish_request(partial(self._loop.call_later, 0, partial(self._send_bundle, data)))

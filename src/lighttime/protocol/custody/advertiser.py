@@ -123,7 +123,7 @@ class Advertiser(Timer):
 
     def _needs_credit(self) -> bool:
         budget = self._budget
-        if not self._division.is_scarce():
+        if not self._division.is_credit_enforced():
             self._overflow_count = 0
             return False
         if self.is_passing_through():

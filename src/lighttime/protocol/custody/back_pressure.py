@@ -18,7 +18,7 @@ from lighttime.protocol.custody.division import StorageDivision
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.storage_status import CreditRequest
-from lighttime.protocol.forwarding.bound_queue import ClaimDecision
+from lighttime.protocol.forwarding.bound_queue import EvictionDecision
 from lighttime.protocol.forwarding.forwarder import Forwarder, record_queueing
 from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue
 from lighttime.protocol.ltp.messages import REASON_USER
@@ -103,7 +103,7 @@ class BackPressure:
 
     def block_assignment(self, assignment: Assignment, head: BundleRange) -> None:
         """Withdraw `assignment` until there is credit for `head`, its next range."""
-        if isinstance(head.decision, ClaimDecision):
+        if isinstance(head.decision, EvictionDecision):
             self.forwarder.submit_range(head, QUEUED_NEIGHBOR_FULL)
             return
         assignment.cancel()

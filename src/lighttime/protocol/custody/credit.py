@@ -27,7 +27,7 @@ class StorageCredit:
         self._in_flight = vec[i64]()
         self._flight_size = 0  # of all classes
         self._borrowed_size = 0  # the part of that which needs the neighbor's shared space
-        self.claimed_size = 0  # of a granted claim; other bundles get only the credit beyond it
+        self.granted_size = 0  # of a granted request; other bundles get only the credit beyond it
         self.growth = 0  # of the free storage, between the latest two advertisements
 
     def count_sendable(self, traffic_class: int, charge: int) -> int:
@@ -45,7 +45,7 @@ class StorageCredit:
         if free_size == self.capacity:
             size = max(size, charge)
         size = min(free_size, size - min(shared_size, borrowed_size))
-        return max(0, size - self.claimed_size) // charge
+        return max(0, size - self.granted_size) // charge
 
     def is_limited(self) -> bool:
         return self._advertised is not None

@@ -88,7 +88,7 @@ class StorageDivision:
         self._min_division_time = 0
         self._reserve_timer = CallbackTimer(self._update_expedited_reserve)
         self._forecast_shares: dict[int, int] = {}
-        self._firm_needs: dict[int, int] = {}  # of the traffic that cannot wait elsewhere
+        self._non_deferrable_sizes: dict[int, int] = {}  # of the traffic that cannot wait elsewhere
         self._forecast_time = 0  # when those two are next due
         self.forecast = self._load_forecast(tables)
 
@@ -96,7 +96,7 @@ class StorageDivision:
         self.forecast = self._load_forecast(tables)
         self._division_time = self._forecast_time = 0
 
-    def is_scarce(self, added_size: int = 0) -> bool:
+    def is_credit_enforced(self, added_size: int = 0) -> bool:
         """Return whether the shares bind, and senders must keep within their credit."""
         budget = self._budget
         return (
@@ -107,7 +107,7 @@ class StorageDivision:
     def count_admissible(self, peer: int, traffic_class: int, charge: int, count: int) -> int:
         """Return how many of `count` received bundles of `charge` bytes each may be stored."""
         credit = UNLIMITED
-        if self.is_scarce(count * charge):
+        if self.is_credit_enforced(count * charge):
             self.update_shares()
             credit = self.open_credits.get(peer, {}).get(traffic_class, 0)
         # Other open blocks do not count: each has its reservation, and is judged when it arrives.
@@ -182,7 +182,7 @@ class StorageDivision:
         needs = self._forecast_shares.copy()
         for key, size in sizes.items():
             needs[key] = max(needs.get(key, 0), size + budget.get_usage(key))
-        firm_needs = self._firm_needs.copy()
+        firm_needs = self._non_deferrable_sizes.copy()
         own_size = budget.get_usage(SOURCE_CLASS)
         firm_needs[SOURCE_CLASS] = own_size + firm_needs.get(SOURCE_CLASS, 0)
         firm_shares = share_fairly(budget.shared_limit // 2, firm_needs)
@@ -213,15 +213,15 @@ class StorageDivision:
         forecast.get_period()  # sets that of each load
         self._forecast_time = now + MIN_PERIOD * (1 + forecast.flow_count // ITEMS_PER_MINUTE)
         needs: dict[int, int] = {}
-        self._firm_needs = {}
+        self._non_deferrable_sizes = {}
         for key, load in forecast.loads.items():
             if key == SOURCE_CLASS:
                 end = forecast.find_drain_time(self._forecast_time)
-                self._firm_needs[key] = load.measure_charge(now, end)
+                self._non_deferrable_sizes[key] = load.measure_charge(now, end)
                 continue
             need = load.measure_charge(now - load.period, now + load.period)
             if LIFETIME_RATIO * load.lifetime <= forecast.max_lifetime:
-                self._firm_needs[key] = need
+                self._non_deferrable_sizes[key] = need
             else:
                 needs[key] = need
         self._forecast_shares = share_fairly(self._budget.shared_limit // FORECAST_DIVISOR, needs)

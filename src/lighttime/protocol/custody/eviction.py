@@ -1,8 +1,8 @@
 """Frees storage where classes cannot: for submissions that are about as large as a store.
 
 A node whose bundles wait without progress reports its distance from a node that can progress. In a
-deadlock the distances count up to the number of nodes. A node then claims its neighbor's storage
-for the submission with the highest precedence. A neighbor without space passes the claim on, and
+deadlock the distances count up to the number of nodes. A node then requests its neighbor's storage
+for the submission with the highest precedence. A neighbor without space passes the request on, and
 evicts other bundles to the nodes that grant it (journal/storage-classes.md).
 """
 
@@ -23,27 +23,27 @@ from lighttime.protocol.custody.division import StorageDivision
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.storage_status import (
-    Claim,
     CreditRequest,
+    EvictionRequest,
     Precedence,
     Stall,
     StorageStatus,
 )
 from lighttime.protocol.custody.transfers import TransferTable
 from lighttime.protocol.delivery import Delivery
-from lighttime.protocol.forwarding.bound_queue import ClaimDecision
+from lighttime.protocol.forwarding.bound_queue import EvictionDecision
 from lighttime.protocol.forwarding.forwarder import Forwarder
 from lighttime.protocol.ltp.messages import REASON_RETRY_LIMIT
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.timers import CallbackTimer, Timer
 
 MAX_DISTANCE: Final = 32
-# Without a claim, reviews are a minute apart for every this many ranges and neighbors.
+# Without a request, reviews are a minute apart for every this many ranges and neighbors.
 ITEMS_PER_MINUTE: Final = 100
 # A node can progress if at least 1/n of its store waits for no full neighbor.
 MIN_PROGRESS_DIVISOR: Final = 200
 RETRY_DELAY: Final = MINUTE  # after a neighbor has refused bundles despite its grant
-EVICTION_ROUND_TRIPS: Final = 3  # for the claim, the evicted bundles and the claimant's next one
+EVICTION_ROUND_TRIPS: Final = 3  # for the request, the evicted bundles and the requester's next one
 
 
 def get_precedence(holding: Holding, sequence: int) -> Precedence:
@@ -58,11 +58,11 @@ def _get_range_precedence(bundle_range: BundleRange) -> Precedence:
 
 
 def _is_leaving(bundle_range: BundleRange) -> bool:
-    """Return whether the range is in a transfer, or queued under a claim."""
+    """Return whether the range is in a transfer, or queued under a request."""
     owner = bundle_range.owner
     if owner is None or owner.state == STATE_UNCONFIRMED:
         return True
-    return owner.state == STATE_QUEUED and isinstance(bundle_range.decision, ClaimDecision)
+    return owner.state == STATE_QUEUED and isinstance(bundle_range.decision, EvictionDecision)
 
 
 class EvictionPeer:
@@ -101,11 +101,11 @@ class EvictionPeer:
     def is_granted(self) -> bool:
         return self.sent is not None and self.sent.grant is not None
 
-    def has_standing_claim(self) -> bool:
-        """Return whether the peer still claims storage for the submission that was granted it."""
+    def has_standing_request(self) -> bool:
+        """Return whether the peer still requests storage for the submission that was granted it."""
         grant = None if self.sent is None else self.sent.grant
-        claim = None if self.received is None else self.received.claim
-        return grant is not None and claim is not None and claim[:2] == (grant.precedence, 0)
+        request = None if self.received is None else self.received.request
+        return grant is not None and request is not None and request[:2] == (grant.precedence, 0)
 
     def is_evicting(self) -> bool:
         return self.sent is not None and self.sent.grant is not None and self.sent.grant.depth > 0
@@ -162,7 +162,7 @@ class EvictionPeer:
 
 
 class Evictor(Timer):
-    """Its timer reviews the claims. It stays idle while no neighbor is overdue or stalled."""
+    """Its timer reviews the requests. It stays idle while no neighbor is overdue or stalled."""
 
     def __init__(
         self,
@@ -181,16 +181,16 @@ class Evictor(Timer):
         self.peers: list[EvictionPeer] = []
         self._waiting: dict[EvictionPeer, list[BundleRange]] = {}  # during a review
         self._next_review_time = 0
-        self._grant: Claim | None = None
-        self._review_timer = CallbackTimer(self._renew_claims)
+        self._grant: EvictionRequest | None = None
+        self._review_timer = CallbackTimer(self._renew_requests)
         self._duplicate_check_time = NEVER
 
-    def get_claimed_size(self, holding: Holding, sequence: int) -> int:
+    def get_granted_size(self, holding: Holding, sequence: int) -> int:
         """Return the storage that is granted to a submission with precedence over this one."""
         grant = self._grant
         if grant is None or grant.precedence >= get_precedence(holding, sequence):
             return 0
-        # The claim of an eviction names only its next bundle.
+        # The request of an eviction names only its next bundle.
         return self._budget.capacity if grant.depth else grant.size
 
     def get_kept_charge(self, sender: EvictionPeer, holding: Holding, sequence: int) -> int:
@@ -219,7 +219,7 @@ class Evictor(Timer):
             peer.received = status.stall
             peer.requests = status.requests
             time = self._context.now + has_refused * RETRY_DELAY
-            if status.stall is None or not (status.stall.claim or status.stall.grant):
+            if status.stall is None or not (status.stall.request or status.stall.grant):
                 time = max(time, self._next_review_time)
             if self.deadline > time + RETRY_DELAY:
                 self._context.set_timer(self, time)
@@ -227,7 +227,7 @@ class Evictor(Timer):
     def fire(self) -> None:
         for peer in self.peers:
             if peer.received is not None and peer.back_pressure.is_unreachable():
-                peer.received = None  # it could not withdraw its claim or its grant
+                peer.received = None  # it could not withdraw its request or its grant
         self._waiting = {
             peer: self._list_waiting(peer)
             for peer in self.peers
@@ -259,19 +259,19 @@ class Evictor(Timer):
                 )
         targets = [] if shortage is None else self._list_targets(grantee, ranges, shortage)
         for peer in self.peers:
-            claim = self._advance_claim(peer, ranges, shortage if peer in targets else None)
+            request = self._advance_request(peer, ranges, shortage if peer in targets else None)
             is_overdue = peer.back_pressure.is_overdue
             peer.current = None
             if (
                 is_overdue
-                or claim
+                or request
                 or peer is grantee
                 or (peer.received and peer.received.is_overdue)
             ):
                 peer.current = Stall(
-                    is_overdue, distances.get(peer, 0), claim, grant if peer is grantee else None
+                    is_overdue, distances.get(peer, 0), request, grant if peer is grantee else None
                 )
-                if claim or peer is grantee:
+                if request or peer is grantee:
                     self._context.advance_timer(
                         self._review_timer, self._context.now + ADVERTISEMENT_TIMEOUT
                     )
@@ -281,11 +281,11 @@ class Evictor(Timer):
             self._duplicate_check_time = NEVER
         self._waiting = {}
 
-    def _renew_claims(self) -> None:
-        """Repeat the claims and grants, which a lost signal or a restart may have erased."""
+    def _renew_requests(self) -> None:
+        """Repeat the requests and grants, which a lost signal or a restart may have erased."""
         self._context.advance_timer(self, self._context.now)
         for peer in self.peers:
-            if peer.sent is not None and (peer.sent.claim or peer.sent.grant):
+            if peer.sent is not None and (peer.sent.request or peer.sent.grant):
                 peer.signals.send_query()
 
     def _list_waiting(self, peer: EvictionPeer) -> list[BundleRange]:
@@ -320,7 +320,7 @@ class Evictor(Timer):
         is_ample = used <= self._budget.scarcity_level
         for peer in self._waiting:
             distances[peer] = 0 if is_ample and not peer.has_declined_fragment else node_distance
-            if peer.has_standing_claim():
+            if peer.has_standing_request():
                 distances[peer] = limit  # the progress that an eviction makes must not end it
             for key, _, charge in peer.requests:
                 if not is_ample or charge > self._division.measure_space(
@@ -333,23 +333,23 @@ class Evictor(Timer):
 
     def _choose_grant(
         self, distances: dict[EvictionPeer, int]
-    ) -> tuple[EvictionPeer | None, Claim | None]:
+    ) -> tuple[EvictionPeer | None, EvictionRequest | None]:
         grantee: EvictionPeer | None = None
-        grant: Claim | None = None
+        grant: EvictionRequest | None = None
         for peer, distance in distances.items():
-            claim = None if peer.received is None else peer.received.claim
-            if claim is None or (grant is not None and grant <= claim):
+            request = None if peer.received is None else peer.received.request
+            if request is None or (grant is not None and grant <= request):
                 continue
-            if claim.depth or (
-                distance == self.deadlock_distance and self._must_yield(peer, claim)
+            if request.depth or (
+                distance == self.deadlock_distance and self._must_yield(peer, request)
             ):
-                grantee, grant = peer, claim
+                grantee, grant = peer, request
         return grantee, grant
 
-    def _must_yield(self, claimant: EvictionPeer, claim: Claim) -> bool:
-        """Return whether no deadlocked bundle at this node takes precedence over `claim`."""
+    def _must_yield(self, requester: EvictionPeer, request: EvictionRequest) -> bool:
+        """Return whether no deadlocked bundle at this node takes precedence over `request`."""
         for bundle_range in self._delivery.list_incomplete_ranges():
-            if _get_range_precedence(bundle_range) < claim.precedence:
+            if _get_range_precedence(bundle_range) < request.precedence:
                 return False
         node = self._context.node
         for peer, ranges in self._waiting.items():
@@ -360,25 +360,27 @@ class Evictor(Timer):
                 # Of two relays that route one submission to each other, the lower index yields.
                 destination = bundle_range.holding.destination
                 yields_on_tie = destination == node or (
-                    peer is claimant and node < peer.span.peer != destination
+                    peer is requester and node < peer.span.peer != destination
                 )
-                if precedence < claim.precedence or (
-                    precedence == claim.precedence and not yields_on_tie
+                if precedence < request.precedence or (
+                    precedence == request.precedence and not yields_on_tie
                 ):
                     return False
         return True
 
-    def _measure_shortage(self, grantee: EvictionPeer | None, grant: Claim | None) -> Claim | None:
-        """Return the claim to pass on, if the next bundle of `grant` does not fit."""
+    def _measure_shortage(
+        self, grantee: EvictionPeer | None, grant: EvictionRequest | None
+    ) -> EvictionRequest | None:
+        """Return the request to pass on, if the next bundle of `grant` does not fit."""
         if grantee is None or grant is None:
             return None
         free_size = self._budget.get_free_size() + grantee.advertiser.reserved_size
         if free_size >= grant.charge or grant.depth >= self.deadlock_distance:
             return None
-        return Claim(grant.precedence, grant.depth + 1, grant.size - free_size, 0)
+        return EvictionRequest(grant.precedence, grant.depth + 1, grant.size - free_size, 0)
 
     def _list_targets(
-        self, grantee: EvictionPeer | None, ranges: list[BundleRange], shortage: Claim
+        self, grantee: EvictionPeer | None, ranges: list[BundleRange], shortage: EvictionRequest
     ) -> list[EvictionPeer]:
         """Return the peers to evict to.
 
@@ -417,41 +419,41 @@ class Evictor(Timer):
         last_end = min(grantee.span.round_trip.inbound.last_end, self._context.plan_end)
         return peer.can_answer(max(now, (now + last_end) // 2))
 
-    def _advance_claim(
-        self, peer: EvictionPeer, ranges: list[BundleRange], shortage: Claim | None
-    ) -> Claim | None:
-        """Return this node's claim on `peer`, and queue its bundles if `peer` has granted it."""
-        claim: Claim | None = None
+    def _advance_request(
+        self, peer: EvictionPeer, ranges: list[BundleRange], shortage: EvictionRequest | None
+    ) -> EvictionRequest | None:
+        """Return this node's request on `peer`, and queue its bundles if `peer` has granted it."""
+        request: EvictionRequest | None = None
         selected: list[BundleRange] = []
         waiting = self._waiting.get(peer)
         if waiting and peer.get_distance() == self.deadlock_distance:
             precedence = min([_get_range_precedence(bundle_range) for bundle_range in waiting])
             selected = [other for other in waiting if _get_range_precedence(other) == precedence]
             charges = [bundle_range.holding.charge for bundle_range in selected]
-            claim = Claim(precedence, 0, sum(charges), max(charges))
-        if shortage is not None and (claim is None or shortage.precedence <= claim.precedence):
+            request = EvictionRequest(precedence, 0, sum(charges), max(charges))
+        if shortage is not None and (request is None or shortage.precedence <= request.precedence):
             evictable = self._list_evictable(peer, ranges, shortage)
             if evictable:
                 selected = evictable
                 charge = evictable[0].holding.charge
-                claim = Claim(shortage.precedence, shortage.depth, charge, charge)
+                request = EvictionRequest(shortage.precedence, shortage.depth, charge, charge)
         grant = None if peer.received is None else peer.received.grant
-        if claim is not None and grant is not None and grant[:2] == claim[:2]:
-            size = claim.size
-            if claim.depth and shortage is not None:
+        if request is not None and grant is not None and grant[:2] == request[:2]:
+            size = request.size
+            if request.depth and shortage is not None:
                 # A crash can leave a copy of each evicted bundle at both nodes, so half stays free.
                 size = min(shortage.size, peer.back_pressure.credit.get_free_size() // 2)
-            self._queue_bundles(peer, selected, size, claim.depth > 0)
+            self._queue_bundles(peer, selected, size, request.depth > 0)
         if waiting and self._context.now >= self._duplicate_check_time:
             self._check_duplicates(peer, waiting)
-        return claim
+        return request
 
     def _list_evictable(
-        self, peer: EvictionPeer, ranges: list[BundleRange], shortage: Claim
+        self, peer: EvictionPeer, ranges: list[BundleRange], shortage: EvictionRequest
     ) -> list[BundleRange]:
         """Return those of `ranges` that may go to `peer`, unless the shortage came through it."""
-        claim = None if peer.received is None else peer.received.claim
-        if claim is not None and claim.depth and claim[:2] < shortage[:2]:
+        request = None if peer.received is None else peer.received.request
+        if request is not None and request.depth and request[:2] < shortage[:2]:
             return []
         link_types = peer.find_link_types()
         min_priority = EXPEDITED if peer.back_pressure.has_expedited(ALL_LINK_TYPES) else 0
@@ -473,7 +475,9 @@ class Evictor(Timer):
         for bundle_range in ranges:
             # A duplicate check rarely frees storage, and can wait long for another neighbor.
             decision = bundle_range.decision
-            is_duplicate_check = isinstance(decision, ClaimDecision) and not decision.needs_storage
+            is_duplicate_check = (
+                isinstance(decision, EvictionDecision) and not decision.needs_storage
+            )
             if _is_leaving(bundle_range) and not is_duplicate_check:
                 size -= bundle_range.get_charge()
         for bundle_range in ranges:
@@ -494,7 +498,7 @@ class Evictor(Timer):
 
     def _queue_range(
         self, peer: EvictionPeer, bundle_range: BundleRange, count: int
-    ) -> ClaimDecision:
+    ) -> EvictionDecision:
         if count < bundle_range.count:
             bundle_range.split(count)
         if bundle_range.owner is not None and bundle_range.owner.state == STATE_AT_DESTINATION:
@@ -502,6 +506,6 @@ class Evictor(Timer):
         self.forwarder.refund_range(bundle_range)
         start, end = peer.span.round_trip.outbound.find_window(self._context.now)
         valid_until = min(end, start + ADVERTISEMENT_TIMEOUT)
-        decision = ClaimDecision(peer.span.peer, bundle_range.count, valid_until, NEVER, [])
+        decision = EvictionDecision(peer.span.peer, bundle_range.count, valid_until, NEVER, [])
         self.forwarder.bind_range(bundle_range, decision, QUEUED_EXCHANGE)
         return decision

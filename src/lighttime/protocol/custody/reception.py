@@ -166,7 +166,7 @@ class BlockReception:
                 not needs_reassembly
                 or self._sender.may_use_headroom(holding, first)
                 or services.delivery.can_reassemble(
-                    holding, first, services.evictor.get_claimed_size(holding, first)
+                    holding, first, services.evictor.get_granted_size(holding, first)
                 )
             ):
                 self._store_admissible(part, first, stop)

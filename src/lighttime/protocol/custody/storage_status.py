@@ -30,7 +30,7 @@ class CreditRequest(NamedTuple):
     charge: int  # that the first of them needs
 
 
-class Claim(NamedTuple):
+class EvictionRequest(NamedTuple):
     """Storage that a deadlocked submission needs, itself or `depth` evictions away."""
 
     precedence: Precedence
@@ -42,8 +42,8 @@ class Claim(NamedTuple):
 class Stall(NamedTuple):
     is_overdue: bool  # the source's bundles wait for the receiver without progress
     distance: int  # hops to a node whose progress would let the receiver's bundles in
-    claim: Claim | None  # on the receiver's storage
-    grant: Claim | None  # the receiver's claim, if the source admits it
+    request: EvictionRequest | None  # on the receiver's storage
+    grant: EvictionRequest | None  # the receiver's request, if the source admits it
 
 
 class StorageStatus(NamedTuple):
@@ -71,8 +71,8 @@ def decode_status(encoded: bytes) -> StorageStatus:
     fields = cbor2.loads(encoded)
     flags, credit, requests, stall, outages = fields + [None] * (5 - len(fields))
     if stall is not None:
-        claims = [claim and Claim(tuple(claim[0]), *claim[1:]) for claim in stall[2:]]
-        stall = Stall(stall[0], stall[1], claims[0], claims[1])
+        evictions = [item and EvictionRequest(tuple(item[0]), *item[1:]) for item in stall[2:]]
+        stall = Stall(stall[0], stall[1], evictions[0], evictions[1])
     return StorageStatus(
         flags,
         None if credit is None else Credit(*credit),

@@ -8,8 +8,8 @@ from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.routing.interface import Decision
 
 
-class ClaimDecision(Decision):
-    """Sends bundles under a granted claim, whatever their route and their class's credit."""
+class EvictionDecision(Decision):
+    """Sends bundles under a granted request, whatever their route and their class's credit."""
 
     # If False, the block reserves no storage, and the neighbor accepts only duplicates.
     needs_storage: bool = True

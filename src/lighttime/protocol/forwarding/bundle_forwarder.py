@@ -15,10 +15,10 @@ from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.delivery import Delivery
-from lighttime.protocol.forwarding.bound_queue import BoundQueue, ClaimDecision
+from lighttime.protocol.forwarding.bound_queue import BoundQueue, EvictionDecision
 from lighttime.protocol.forwarding.forwarder import (
+    DecisionExpiryTimer,
     Forwarder,
-    Lapse,
     record_queueing,
     sort_for_routing,
 )
@@ -119,7 +119,7 @@ class BundleForwarder(Forwarder):
             )
         ]
 
-    def _submit_lapsed(self, lapse: Lapse) -> None:
+    def _submit_lapsed(self, lapse: DecisionExpiryTimer) -> None:
         if self.router.ignores_volume:
             lapse.queues = [queue for queue in lapse.queues if not self._renew_queue(queue)]
         super()._submit_lapsed(lapse)
@@ -129,7 +129,7 @@ class BundleForwarder(Forwarder):
         now = self.context.now
         while queue.size and queue.priority != EXPEDITED:
             head = queue.get_first_range()
-            if isinstance(head.decision, ClaimDecision):
+            if isinstance(head.decision, EvictionDecision):
                 break
             decision = self.router.estimate_route(now, _build_request(head))
             peer = decision.next_hop

@@ -18,7 +18,7 @@ from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
 from lighttime.protocol.delivery import Delivery
-from lighttime.protocol.forwarding.bound_queue import BoundQueue, ClaimDecision
+from lighttime.protocol.forwarding.bound_queue import BoundQueue, EvictionDecision
 from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
 from lighttime.protocol.ltp.parameters import MAX_BLOCK_AIRTIME
 from lighttime.protocol.routing.interface import Decision, Router, RouterContext
@@ -47,10 +47,10 @@ def sort_for_routing(ranges: list[BundleRange]) -> list[BundleRange]:
     return sorted(ranges, key=get_routing_order)
 
 
-class Lapse(Timer):
+class DecisionExpiryTimer(Timer):
     """The ranges whose decisions lapse at one time. It then joins `due_lapses`."""
 
-    def __init__(self, time: int, due_lapses: list[Lapse]) -> None:
+    def __init__(self, time: int, due_lapses: list[DecisionExpiryTimer]) -> None:
         super().__init__()
         self.time = time
         self.queues: list[BoundQueue] = []
@@ -84,8 +84,8 @@ class Forwarder:
         self._max_period: int = self._period * routing.settings.ltp.max_aggregation_periods
         self._min_slack = MIN_SLACK_PERIODS * self._period
         self._pending: dict[int, RangeList] = {}  # by QUEUED_* reason
-        self._lapses: dict[int, Lapse] = {}  # by time
-        self._due_lapses: list[Lapse] = []
+        self._lapses: dict[int, DecisionExpiryTimer] = {}  # by time
+        self._due_lapses: list[DecisionExpiryTimer] = []
         self._queue_count = 0
 
     def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
@@ -237,7 +237,7 @@ class Forwarder:
         holding = bundle_range.holding
         lapse = self._get_lapse(decision.valid_until)
         variant = bundle_range.previous_hop if self.router.ignores_volume else -1
-        if isinstance(decision, ClaimDecision):
+        if isinstance(decision, EvictionDecision):
             variant = -2
         key = (decision.next_hop, holding.traffic_class, holding.link_mask, variant)
         queue = lapse.open_queues.get(key)
@@ -283,7 +283,7 @@ class Forwarder:
             return reason, pending
         raise KeyError("no work list is pending")
 
-    def _submit_lapsed(self, lapse: Lapse) -> None:
+    def _submit_lapsed(self, lapse: DecisionExpiryTimer) -> None:
         del self._lapses[lapse.time]
         queues: dict[ClassQueue, None] = dict.fromkeys(lapse.queues)
         queues |= {queue: None for queue in lapse.full_queues if queue.state != STATE_QUEUED}
@@ -293,10 +293,10 @@ class Forwarder:
         for bundle_range in lapse.held.list_ranges():
             self.submit_range(bundle_range, QUEUED_RETRY)
 
-    def _get_lapse(self, time: int) -> Lapse:
+    def _get_lapse(self, time: int) -> DecisionExpiryTimer:
         lapse = self._lapses.get(time)
         if lapse is None:
-            lapse = self._lapses[time] = Lapse(time, self._due_lapses)
+            lapse = self._lapses[time] = DecisionExpiryTimer(time, self._due_lapses)
             self.context.set_timer(lapse, time)
         return lapse
 

@@ -60,7 +60,7 @@ class ContactGraphRouter(Router):
         """Exclude the previous hop and, for `sabr`, full neighbors, while a timely route remains.
 
         Return the route and its BASIS_* value. If all other neighbors are full, it is the earliest
-        route that avoids the previous hop: later ones can form a cycle, which claims would follow.
+        route that avoids the previous hop: later ones can form a cycle, which evictions follow.
         """
         excluded: tuple[int, ...] = ()
         route, basis = self._cache.find_route(now, request, excluded), BASIS_EARLIEST

@@ -27,7 +27,7 @@ MIN_SLACK_HOPS: Final = 2
 # A projection that is later than its search by more than this causes another search.
 _TOLERANCE: Final = 5 * SECOND
 _MAX_SEARCH_COUNT: Final = 24  # for one route
-_MAX_FRAGILE_COUNT: Final = 4  # windows that the search for one route excludes
+_MAX_EXCLUDED_WINDOW_COUNT: Final = 4  # windows that the search for one route excludes
 # A late bundle has waited for its whole submission and for two repairs on each hop.
 _REPAIR_LATENCIES: Final = 4
 _HOP_MARGIN: Final = 4 * SECOND
@@ -70,7 +70,7 @@ class RouteFinder:
         self._visited = visited
         self._deadline = deadline
         self._avoided_keys: list[int] = []  # of `ready_times`: fragile windows
-        self._is_cautious = True  # it avoids them
+        self._excludes_risky_windows = True  # it avoids them
         # Shallower bundles have not yet tried other hops, which may work.
         self._presumes_failures = head.depth >= DAMPING_DEPTH
         self._failed_nodes: list[int] = []  # neighbors that are presumed down for all senders
@@ -93,7 +93,7 @@ class RouteFinder:
                     self.ready_times[key] = self.forbidden.get(key, 0)
             route = self._find_cheapest(bundle, expiry)
         if self._avoided_keys and (route is None or route.arrival > expiry):
-            self._is_cautious = False  # the backlog needs all routes
+            self._excludes_risky_windows = False  # the backlog needs all routes
             for key in self._avoided_keys:
                 del self.ready_times[key]
             self._avoided_keys = []
@@ -333,9 +333,9 @@ class RouteFinder:
             self._avoided_keys = self._avoided_keys[:count]
             if risk or route.arrival > expiry:
                 return route
-        if self._is_cautious:
+        if self._excludes_risky_windows:
             route, risk = self._avoid_risk(route, bundle, expiry, 0)
-            self._is_cautious = risk == 0
+            self._excludes_risky_windows = risk == 0
         return route
 
     def _avoid_risk(
@@ -349,7 +349,7 @@ class RouteFinder:
         if window < 0:
             return route, 0.0
         state = self.ready_times.copy(), self._avoided_keys.copy(), self.cost_index, self.basis
-        for _ in range(_MAX_FRAGILE_COUNT):
+        for _ in range(_MAX_EXCLUDED_WINDOW_COUNT):
             self.ready_times[window] = NEVER
             self._avoided_keys.append(window)
             detour = self._find_cheapest(bundle, expiry)

@@ -69,12 +69,12 @@ def _may_restart(days: IntArray, rows: pl.DataFrame, labels: list[str]) -> bool:
         return bool(np.diff(np.unique(days)).max(initial=0) > 183)
     day = pl.col("day_number")
     follows_all_rows = day.cum_max(reverse=True) < day.cum_min().shift()
-    has_fallen = day.diff() < -15
-    is_restart = has_fallen
+    has_day_decreased = day.diff() < -15
+    is_restart = has_day_decreased
     if labels:
         index = pl.col("row_index")
         is_next_group = (index.max().over(labels).cum_max().shift() < index) & ~follows_all_rows
-        is_restart = has_fallen.over(labels) | (has_fallen & ~is_next_group)
+        is_restart = has_day_decreased.over(labels) | (has_day_decreased & ~is_next_group)
     rows = rows.with_columns(day_number=days)
     steps = np.diff(days)
     is_newest_first = (steps < 0).any() and np.sign(steps).sum() <= 0

@@ -17,7 +17,7 @@ from lighttime.scenario.generators.schedule import (
     DRAIN_TIME,
     RELAY_STORAGE,
     SURFACE_STORAGE,
-    Schedule,
+    ContactPlanBuilder,
     draw_passes,
     draw_tracks,
 )
@@ -42,7 +42,7 @@ def generate_halcyon(
         *(Node(f"orbiter{number}", 20 + number, RELAY_STORAGE) for number in (1, 2, 3)),
         *(Node(f"station{number}", 30 + number) for number in (1, 2, 3, 4)),
     ]
-    schedule = Schedule(
+    schedule = ContactPlanBuilder(
         traffic_end + DRAIN_TIME,
         light_time,
         pass_row_length=2 * MINUTE,

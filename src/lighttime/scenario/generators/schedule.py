@@ -62,7 +62,7 @@ def draw_tracks(random: RandomState, stations: IntArray, plan_end: int) -> Windo
     return Windows(start, end, stations[(start + end) // 2 * len(stations) // DAY % len(stations)])
 
 
-class Schedule:
+class ContactPlanBuilder:
     """Collects the two-way contacts of a plan that ends at `end`."""
 
     def __init__(

@@ -15,7 +15,7 @@ from lighttime.plan.constants import DAY, HOUR, MILLISECOND, MINUTE, SECOND, UNL
 from lighttime.plan.model import FloatArray, IntArray, Node
 from lighttime.scenario.generators import schedule as schedules
 from lighttime.scenario.generators.flows import FlowBuilder
-from lighttime.scenario.generators.schedule import Schedule
+from lighttime.scenario.generators.schedule import ContactPlanBuilder
 from lighttime.scenario.model import Scenario
 
 _NODES_PER_REGION: Final = 50
@@ -88,7 +88,7 @@ def _draw_zipf(random: RandomState, items: IntArray, count: int, *, replace: boo
     return random.choice(items, size, replace, _compute_zipf_weights(len(items)))
 
 
-def _add_passes(schedule: Schedule, random: RandomState, topology: _Topology) -> None:
+def _add_passes(schedule: ContactPlanBuilder, random: RandomState, topology: _Topology) -> None:
     region_count = max(2, round(len(topology.nodes) / _NODES_PER_REGION))
     region_weights = _compute_zipf_weights(region_count, first_rank=4)
     relay_regions = _assign_groups(len(topology.relays), region_weights)
@@ -104,7 +104,9 @@ def _add_passes(schedule: Schedule, random: RandomState, topology: _Topology) ->
         schedule.add_passes(asset, schedules.Windows(start + phase, end + phase, relays))
 
 
-def _add_ground_network(schedule: Schedule, random: RandomState, topology: _Topology) -> None:
+def _add_ground_network(
+    schedule: ContactPlanBuilder, random: RandomState, topology: _Topology
+) -> None:
     for relay in topology.relays:
         stations = random.permutation(topology.stations)[:_STATIONS_PER_RELAY]
         schedule.add_tracks(relay, schedules.draw_tracks(random, stations, schedule.end))
@@ -152,7 +154,7 @@ def generate_stress(
     random = RandomState(divmod(seed, 1 << 32))
     traffic_end = round(days * DAY / SECOND) * SECOND
     topology = _build_topology(nodes)
-    schedule = Schedule(
+    schedule = ContactPlanBuilder(
         traffic_end + schedules.DRAIN_TIME,
         light_time,
         pass_row_length=4 * MINUTE,

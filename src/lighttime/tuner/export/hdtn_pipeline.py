@@ -13,7 +13,7 @@ from lighttime.plan.model import Flow, IntArray
 from lighttime.tuner.export.hdtn import compute_pipeline_size
 from lighttime.tuner.export.link_timing import clip_hdtn_passes
 from lighttime.tuner.export.model import ExportModel
-from lighttime.tuner.export.queue_model import Batch, HopContact, QueueModel, Timing
+from lighttime.tuner.export.queue_model import BundleGroup, HopContact, QueueModel, Timing
 
 
 class HdtnPipelineModel(QueueModel):
@@ -42,7 +42,7 @@ class HdtnPipelineModel(QueueModel):
     def _get_exported_lifetimes(self, flow: Flow, sequence_numbers: IntArray) -> IntArray:
         return np.full_like(sequence_numbers, self._lifetime)
 
-    def _forward_or_hold(self, node: int, batch: Batch) -> None:
+    def _forward_or_hold(self, node: int, batch: BundleGroup) -> None:
         """Queue `batch` for the earliest route. Without one, it stays undelivered."""
         if self._now <= batch.expiry and (
             route := self._find_route(-1, node, batch.destination, self._now)

@@ -17,7 +17,14 @@ from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.tuner.export.bundles import BundleMix
 from lighttime.tuner.export.ion_contacts import list_closures
 from lighttime.tuner.export.ion_lifetimes import compute_lifetime_seconds
-from lighttime.tuner.export.queue_model import Batch, Hop, HopContact, QueueModel, Route, Timing
+from lighttime.tuner.export.queue_model import (
+    BundleGroup,
+    Hop,
+    HopContact,
+    QueueModel,
+    Route,
+    Timing,
+)
 
 _MAX_BOOKING_COUNT: Final = 20  # per bundle and node
 _RETRY_DELAY: Final = 5 * SECOND  # after a contact: the route refresh, and the release from limbo
@@ -30,7 +37,9 @@ class IonRoutingModel(QueueModel):
         super().__init__(plan, bundles, timing)
         self._bookings: dict[tuple[int, HopContact, int], float] = defaultdict(float)
         self._route_lists: dict[tuple[int, int], tuple[list[Route], Iterator[Route]]] = {}
-        self._limbo: dict[tuple[int, int], deque[Batch]] = defaultdict(deque)  # by node and flow
+        self._limbo: dict[tuple[int, int], deque[BundleGroup]] = defaultdict(
+            deque
+        )  # by node and flow
         for closure in list_closures(plan, bundles):
             hop = self._hops[closure.node][closure.peer]
             hop.contacts[hop.find_index(closure.contact.start)].closure_time = closure.time
@@ -50,7 +59,7 @@ class IonRoutingModel(QueueModel):
                 return
             yield Route(rest.arrival, (contact, *rest.contacts))
 
-    def _project_arrival(self, node: int, route: Route, batch: Batch) -> float:
+    def _project_arrival(self, node: int, route: Route, batch: BundleGroup) -> float:
         """Return the arrival as in ION's `computePBAT`, or NEVER if `route` is unusable.
 
         ION rounds each time down to a second, and ignores all waits and other nodes' closures.
@@ -60,15 +69,15 @@ class IonRoutingModel(QueueModel):
             return NEVER
         hop = self._hops[node][first.peer]
         current = hop.contacts[hop.find_index(now)]
-        claims = sum(hop.queued_sizes[batch.priority :])
+        backlog_size = sum(hop.queued_sizes[batch.priority :])
         if current is not first:
-            claims -= first.earlier_volume - current.earlier_volume
-            claims += max(0, now - current.start) / current.byte_time
+            backlog_size -= first.earlier_volume - current.earlier_volume
+            backlog_size += max(0, now - current.start) / current.byte_time
         time: float = now
         for index, contact in enumerate(route.contacts):
             time = max(time, contact.start)
             if not index:
-                time += max(0, claims) * contact.byte_time
+                time += max(0, backlog_size) * contact.byte_time
             airtime = batch.size * contact.byte_time
             volume = (contact.end - contact.start) / contact.byte_time
             is_booked = self._bookings.get((node, contact, batch.priority), 0) + batch.size > volume
@@ -78,7 +87,7 @@ class IonRoutingModel(QueueModel):
             time = (time + airtime) // SECOND * SECOND + contact.delay
         return time if time <= batch.expiry else NEVER
 
-    def _book_route(self, node: int, batch: Batch) -> HopContact | None:
+    def _book_route(self, node: int, batch: BundleGroup) -> HopContact | None:
         """Book the best cached route. ION adds routes to its cache only while none is usable."""
         if (key := (node, batch.destination)) not in self._route_lists:
             hops = self._hops[node].values()
@@ -104,12 +113,12 @@ class IonRoutingModel(QueueModel):
         batch.booking_count += 1
         return best.contacts[0]
 
-    def _forward_or_hold(self, node: int, batch: Batch) -> None:
+    def _forward_or_hold(self, node: int, batch: BundleGroup) -> None:
         if not self._forward_batch(node, batch):
             batch.previous_hop = -1  # a reforwarded bundle may return to its sender
             self._limbo[node, batch.flow_index].append(batch)
 
-    def _forward_batch(self, node: int, batch: Batch) -> bool:
+    def _forward_batch(self, node: int, batch: BundleGroup) -> bool:
         """Queue or discard `batch`. Return False if it has no route yet."""
         if self._now > batch.expiry or batch.booking_count == _MAX_BOOKING_COUNT:
             return True

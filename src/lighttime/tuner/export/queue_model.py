@@ -55,7 +55,7 @@ class HopContact:
 
 
 @dataclass(eq=False)
-class Batch:
+class BundleGroup:
     """`count` bundles, each of which consumes `size` bytes of a contact."""
 
     flow_index: int
@@ -81,7 +81,9 @@ class Batch:
 @dataclass
 class Hop:
     contacts: list[HopContact] = field(default_factory=list)
-    queues: list[deque[Batch]] = field(default_factory=lambda: [deque() for _ in PRIORITY_NAMES])
+    queues: list[deque[BundleGroup]] = field(
+        default_factory=lambda: [deque() for _ in PRIORITY_NAMES]
+    )
     queued_sizes: list[float] = field(default_factory=lambda: [0.0] * len(PRIORITY_NAMES))
     is_active: bool = False  # a transmission is scheduled
     deciding_node: int = -1  # of the last queued batch that had one
@@ -104,7 +106,7 @@ class QueueModel(ABC):
         self._events: list[tuple[int, int, Callable[[], None]]] = []
         self._event_numbers = count()
         self._now = 0
-        self._pending: set[Batch] = set()
+        self._pending: set[BundleGroup] = set()
         self._find_route = cache(self._search_route)
         indexes = {str(node.number): index for index, node in enumerate(plan.nodes)}
         volumes: dict[tuple[int, int], float] = defaultdict(float)
@@ -133,7 +135,7 @@ class QueueModel(ABC):
     def _get_exported_lifetimes(self, flow: Flow, sequence_numbers: IntArray) -> IntArray: ...
 
     @abstractmethod
-    def _forward_or_hold(self, node: int, batch: Batch) -> None: ...
+    def _forward_or_hold(self, node: int, batch: BundleGroup) -> None: ...
 
     @abstractmethod
     def _end_contact(self, node: int, contact: HopContact) -> None: ...
@@ -156,7 +158,7 @@ class QueueModel(ABC):
             batch_count = min(full_count, max_count // sample_count)
             parts = [(max_size, full_count / max(1, batch_count))] * batch_count
             for part_size, part_count in [*parts, (last_size + 1, 1)]:
-                batch = Batch(
+                batch = BundleGroup(
                     index,
                     flow.destination.node,
                     flow.priority,
@@ -186,14 +188,14 @@ class QueueModel(ABC):
                     frontier.append((time, hop_count + 1, peer, (*path, contact)))
         return None
 
-    def _receive_batch(self, node: int, batch: Batch, previous_hop: int) -> None:
+    def _receive_batch(self, node: int, batch: BundleGroup, previous_hop: int) -> None:
         batch.previous_hop, batch.booking_count, batch.booked_contact = previous_hop, 0, None
         if node != batch.destination:
             self._forward_or_hold(node, batch)
         elif self._now <= batch.deadline:
             self._pending.remove(batch)
 
-    def _queue_batch(self, node: int, peer: int, batch: Batch) -> None:
+    def _queue_batch(self, node: int, peer: int, batch: BundleGroup) -> None:
         hop = self._hops[node][peer]
         batch.deciding_node, batch.last_hop = batch.get_deciding_node(), hop
         if batch.deciding_node >= 0:
@@ -203,9 +205,9 @@ class QueueModel(ABC):
         if not hop.is_active:
             self._transmit_batch(node, hop)
 
-    def _take_overdue(self, node: int, contact: HopContact) -> list[Batch]:
+    def _take_overdue(self, node: int, contact: HopContact) -> list[BundleGroup]:
         """Remove and return the queued batches that were routed to `contact`."""
-        hop, overdue = self._hops[node][contact.peer], list[Batch]()
+        hop, overdue = self._hops[node][contact.peer], list[BundleGroup]()
         for priority, queue in enumerate(hop.queues):
             overdue += [batch for batch in queue if batch.booked_contact is contact]
             hop.queues[priority] = deque(b for b in queue if b.booked_contact is not contact)

@@ -92,8 +92,10 @@ def _list_periods(bursts: pl.DataFrame) -> pl.DataFrame:
 def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader) -> LinkEstimates:
     size, received = pl.col("size"), pl.col("received")
     is_silent, pass_key = received == 0, ("link", "pass_start")
-    audible_loss = (1 - received.sum() / size.filter(~is_silent).sum()).over("link").fill_nan(0)
-    random_loss = pl.max_horizontal(audible_loss, pl.col("loss"), MIN_ASSUMED_LOSS)
+    observed_loss_rate = (
+        (1 - received.sum() / size.filter(~is_silent).sum()).over("link").fill_nan(0)
+    )
+    random_loss = pl.max_horizontal(observed_loss_rate, pl.col("loss"), MIN_ASSUMED_LOSS)
     loss_events = (pl.col("segment_count") / pl.col("burst")).sum().over("stretch")
     is_outage = pl.col("is_outage")
     bursts = (

@@ -9,7 +9,7 @@ from typing import Final
 from msgspec import structs
 
 from lighttime.plan.errors import InputError
-from lighttime.replay.log import claim_directory
+from lighttime.replay.log import lock_output_directory
 from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
 from lighttime.replay.samples import SampleModel
 from lighttime.scenario.branch_input import load_scenario_or_run, parse_branch_time
@@ -166,7 +166,7 @@ def plan_passes(
     is_random = has_random_replays(scenario, [inventory.build_change(tracks)])
     workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor
     directory = Path(output_directory)
-    with claim_directory(directory, "passes", (SUMMARY_NAME, *OUTPUT_NAMES)):
+    with lock_output_directory(directory, "passes", (SUMMARY_NAME, *OUTPUT_NAMES)):
         with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
             trials = PassTrials(runner, inventory)
             selection = _select_passes(trials, tracks, releasable, parameters, is_random)

@@ -33,7 +33,7 @@ from lighttime.tuner.remedies.plan_changes import (
     list_limit_series,
     list_pass_series,
 )
-from lighttime.tuner.remedies.sizes import Remedy, RemedySearch, is_cured
+from lighttime.tuner.remedies.sizes import Remedy, RemedySearch, meets_delivery_target
 from lighttime.tuner.search.combinations import Combination
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import Outcomes, sort_worst_first
@@ -165,7 +165,7 @@ def check_stated_remedies(
         runner.run_trials("", trials)
     for index, (remedy, trial) in enumerate(zip(remedies, trials, strict=True)):
         outcome = runner.get_result(trial).outcome
-        if not (outcome and is_cured(remedy.changes, [outcome])):
+        if not (outcome and meets_delivery_target(remedy.changes, [outcome])):
             replace_unverified_remedy(diagnosis, index, replace(remedy, is_run_verified=False))
 
 

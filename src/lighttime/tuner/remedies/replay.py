@@ -20,7 +20,7 @@ from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.writer import is_written_flow
 from lighttime.tuner.remedies.plan_changes import list_limit_series, list_pass_series
 from lighttime.tuner.remedies.reduction import Reduction, reduce_remedy
-from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
+from lighttime.tuner.search.combinations import Combination, Experiment, select_first_per_group
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, list_delivery_changes
 
 _STEPS: Final = (7, 10, -1)  # the factors 2 and 8, and the largest
@@ -91,7 +91,7 @@ class _AdviceSearch:
         return any(item.is_on_time for item in self._experiment.results.get(changes, []))
 
     @property
-    def is_cured(self) -> bool:
+    def meets_delivery_target(self) -> bool:
         experiment = self._experiment
         return experiment.seeks_delivery and any(map(self.is_on_time, experiment.results))
 
@@ -111,7 +111,7 @@ class _AdviceSearch:
         singles = [*zip(changes)]
         try:
             for index, single in enumerate(singles):
-                if not self.is_cured:
+                if not self.meets_delivery_target:
                     self._experiment.replay_combinations([single], singles[index + 1 :])
         except OutOfTimeError:
             self._experiment.replay_combinations(singles)  # collects those of idle workers
@@ -123,7 +123,7 @@ class _AdviceSearch:
             self.replay_alone(changes)
         # A change that was too slow alone would delay each round.
         self._changes += [item for item in changes if (item,) in experiment.results]
-        if changes and not self.is_cured:
+        if changes and not self.meets_delivery_target:
             with self.limit_time(_SEARCH_SHARE):
                 experiment.find_best_combination(self._changes)
 
@@ -140,7 +140,7 @@ class _AdviceSearch:
             return bool(gain and gain.is_better and not effect.reverse.is_better)
 
         best = experiment.select_best_combination()
-        if self.is_cured:  # even if its gain over another result is small
+        if self.meets_delivery_target:  # even if its gain over another result is small
             best = next(filter(self.is_on_time, sorted(experiment.results, key=len)))
         elif best in (results := experiment.results) and not results[best][0].is_complete:
             complete = (  # likewise
@@ -178,7 +178,7 @@ def try_remedies(
         corrections, protocol_settings, limits, passes = candidates
         singles = [*zip([*corrections, *protocol_settings, *limits])]
         # Poor settings replay slowly, so the first replays undo them all.
-        corrected = [combine_mildest([*corrections, *items]) for items in ((), limits)]
+        corrected = [select_first_per_group([*corrections, *items]) for items in ((), limits)]
         with search.limit_time():
             experiment.replay_combinations(
                 [*corrected * bool(corrections), ()], [*singles, *zip(passes)]
@@ -192,7 +192,7 @@ def try_remedies(
         search.search_stage([*corrections, *protocol_settings])
         search.search_stage(limits)
         reductions = [search.reduce_best()]
-        if passes and not search.is_cured:
+        if passes and not search.meets_delivery_target:
             search.search_stage(passes)
             reductions.append(search.reduce_best())
         experiment.replay_combinations(item.changes for item in reductions if item.changes)

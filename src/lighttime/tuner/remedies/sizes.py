@@ -74,7 +74,7 @@ def _permits_late(changes: Combination) -> bool:
     return any(change.group == LIFETIME_GROUP for change in changes)
 
 
-def is_cured(changes: Combination, outcomes: list[Outcome] | None) -> bool:
+def meets_delivery_target(changes: Combination, outcomes: list[Outcome] | None) -> bool:
     return outcomes is not None and all(
         item.delivered_bytes and (item.is_complete if _permits_late(changes) else item.is_on_time)
         for item in outcomes
@@ -105,7 +105,7 @@ class _Requirement:
             rest = trials[index + 1 : index + self._runner.worker_count]
             ahead = rest + next_trials if index else next_trials + rest
             (outcome,) = self._runner.run_trials(_LABEL, [trial], next_trials=ahead)
-            if not (outcome and is_cured(changes, [outcome])):
+            if not (outcome and meets_delivery_target(changes, [outcome])):
                 return trial
         return None
 
@@ -183,7 +183,7 @@ class RemedySearch:
             curable = [
                 sample
                 for sample, outcome in zip(failed_samples, outcomes, strict=True)
-                if outcome and is_cured(steps[-1], [outcome])
+                if outcome and meets_delivery_target(steps[-1], [outcome])
             ]
             tolerated_count = remedy.validation.finished_count // SAMPLES_PER_TOLERATED_FAILURE
             if len(failed_samples) - len(curable) > max(1, tolerated_count):

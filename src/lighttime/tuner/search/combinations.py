@@ -25,7 +25,7 @@ def _remove_alternatives(changes: Iterable[Change]) -> set[Change]:
     return set(_index_groups(changes).values())
 
 
-def combine_mildest(changes: Sequence[Change]) -> Combination:
+def select_first_per_group(changes: Sequence[Change]) -> Combination:
     """Return the first change of each group."""
     members = _remove_alternatives(reversed(changes))
     return tuple(change for change in dict.fromkeys(changes) if change in members)

@@ -64,7 +64,9 @@ def choose_limits(
         experiment.replay_combinations([(), *combinations])
         effects = (experiment.compare_combinations((), item) for item in combinations)
         pairs = zip(extensions, effects, strict=True)
-        chosen = next((limits for limits, effect in pairs if effect and effect.is_harmless), chosen)
+        chosen = next(
+            (limits for limits, effect in pairs if effect and effect.has_no_regression), chosen
+        )
     return chosen + timers
 
 
@@ -100,7 +102,7 @@ def list_stress_trials(settings: Settings, sized: Settings, stresses: list[Sampl
     return [Trial(item, sample) for sample in samples for item in (settings, sized)]
 
 
-def find_sacrifice(
+def describe_first_failed_stress(
     runner: TrialRunner, settings: Settings, sized: Settings, stresses: list[Sample]
 ) -> str:
     """Describe the first of the increasing `stresses` that `settings` or `sized` fail."""

@@ -10,7 +10,7 @@ from lighttime.replay.runner import TrialRunner
 from lighttime.replay.samples import Sample
 from lighttime.replay.worker import list_trials
 from lighttime.scenario.changes import Change, change_settings
-from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
+from lighttime.tuner.search.combinations import Combination, Experiment, select_first_per_group
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, propose_changes
 
@@ -80,7 +80,7 @@ class SettingsSearch:
         corrections = list_corrections(self._hops, self.settings, self.base)
         changes = self._filter_changes(list(corrections))
         # A default is preferred to the many keys that would imitate it.
-        self.corrections = combine_mildest(changes)
+        self.corrections = select_first_per_group(changes)
         self.reference = self.settings  # with `corrections`, if they improve the scenario itself
 
     def _filter_changes(self, changes: list[Change]) -> list[Change]:
@@ -230,7 +230,7 @@ class SettingsSearch:
             f"(more misses under {len(costs)} of {len(stresses)} stresses)"
         )
 
-    def select_cures(self, changes: list[MeasuredChange], cost: str) -> Combination:
+    def select_delivery_improvements(self, changes: list[MeasuredChange], cost: str) -> Combination:
         """Return the changes that reduce misses. The others become `tradeoffs` with `cost`."""
         others = [item for item in changes if not item.delivers_more]
         self.tradeoffs += [MeasuredChange(item.change, item.gain, cost) for item in others]

@@ -17,7 +17,7 @@ from lighttime.cluster.manifest import RunError
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import format_count
-from lighttime.replay.log import claim_directory
+from lighttime.replay.log import lock_output_directory
 from lighttime.replay.paired import (
     Difference,
     Measures,
@@ -224,7 +224,7 @@ def compare_options(
     seeds = list_sample_seeds(scenario, parameters.seed_count)
     workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor
     directory = Path(output_directory)
-    with claim_directory(directory, "whatif", OUTPUT_NAMES):
+    with lock_output_directory(directory, "whatif", OUTPUT_NAMES):
         with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
             trials = runner.replay_changes(
                 f"Replaying {format_count(len(changes), 'option')} on "
