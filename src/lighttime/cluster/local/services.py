@@ -20,6 +20,7 @@ from lighttime.cluster.placement.witnesses import (
 from lighttime.emulator.checkpoints.config import CheckpointConfig, StateCodec, create_codec
 from lighttime.emulator.checkpoints.files import COPIES_NAME
 from lighttime.emulator.checkpoints.keeper import keep_checkpoints
+from lighttime.emulator.checkpoints.writer_limit import create_writer_limit
 from lighttime.emulator.context import (
     STATUS_STOP,
     STATUS_WALL_ORIGIN,
@@ -96,6 +97,7 @@ class HostServices:
             codec=codec,
             nodes=layout.get_nodes(self._host),
             store_directories=list(map(state.get_store_directory, layout.node_names)),
+            writer_limit=create_writer_limit(layout.node_hosts.count(self._host)),
             run_id=layout.run_id,
             cluster_key=self._key,
             addresses=[layout.get_address(h) for h in hosts if not layout.hosts[h].voter_only],

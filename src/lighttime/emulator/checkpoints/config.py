@@ -3,6 +3,7 @@
 import hashlib
 import logging
 import sys
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Final
@@ -31,6 +32,7 @@ class CheckpointConfig:
     codec: StateCodec | None  # None disables checkpoints, so that a rollback is to plan time 0
     nodes: list[int]  # of this host
     store_directories: list[Path]  # of all nodes
+    writer_limit: AbstractContextManager[None] = field(default_factory=nullcontext)
     # The remaining fields are empty on a single machine.
     run_id: str = ""
     cluster_key: bytes | None = field(default=None, repr=False)

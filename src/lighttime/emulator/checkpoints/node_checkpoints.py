@@ -91,15 +91,20 @@ class NodeCheckpoints:
 
     def write_checkpoint(self, sync: Synchronizer) -> None:
         """All frames must have been sent and received, and all commits must be durable."""
-        if self._codec is None:
-            return
+        if self._codec is not None:
+            with self._config.writer_limit:
+                self._write_file(sync, self._codec)
+                release_free_memory()
+                discard_unchanged_pages()
+
+    def _write_file(self, sync: Synchronizer, codec: StateCodec) -> None:
         self.verify_ledger()
         checkpoint, store = self._get_checkpoint(), sync.node.committer.store
         try:
             records = self._archive_ledger(sync.node)
             if has_heap_template():
                 store.stop_writer_thread()
-            data = self._encode_checkpoint(sync, self._codec, checkpoint, records)
+            data = self._encode_checkpoint(sync, codec, checkpoint, records)
             self._directory.mkdir(parents=True, exist_ok=True)
             delete_checkpoints(self._directory, list_checkpoints(self._directory)[-1:])
             with replace_file(checkpoint.get_path(self._directory), sync=False) as path:
@@ -112,8 +117,6 @@ class NodeCheckpoints:
             is_defect = not isinstance(error, PluginStateError)
             _logger.warning("writing no checkpoints: %s", error, exc_info=is_defect)
             self._codec = None
-        release_free_memory()
-        discard_unchanged_pages()
 
     def restore_node(self, store: Store | None = None, has_records: bool = False) -> Synchronizer:
         """Wait until the hosts have chosen a checkpoint, and return the node as it was then.
