@@ -4,7 +4,8 @@
 
 It samples /proc and the run's shared memory from outside, and prints:
 
-- for each phase, when half, 90% and all of the nodes had finished it, and what the cores did;
+- for each phase, when half, 90% and all of the nodes had finished it, what the cores did, and
+  the peak memory;
 - the states of the nodes until 90% had finished the replay, and which were furthest behind;
 - the CPU time of all nodes and of the busiest ones, and the number of grants.
 """
@@ -102,7 +103,9 @@ def format_shares(amounts: dict) -> str:
     return ", ".join(f"{name} {amount / total:.1%}" for name, amount in amounts.items())
 
 
-def print_phases(observer: RunObserver, samples: list[tuple[float, np.ndarray]]) -> None:
+def print_phases(
+    observer: RunObserver, samples: list[tuple[float, np.ndarray]], free_sizes: list[int]
+) -> None:
     times = [now for now, _ in samples]
     ends = {
         name: np.quantile(np.minimum(values, times[-1]), [0.5, 0.9, 1])
@@ -114,7 +117,11 @@ def print_phases(observer: RunObserver, samples: list[tuple[float, np.ndarray]])
         last_index, next_index = np.searchsorted(times, quantiles[1:])
         seconds = samples[last_index][1] - samples[first_index][1]
         shares = format_shares({key: seconds[row].sum() for key, row in CORE_STATES.items()})
-        print(f"{name}: 50%, 90%, last at {quantiles.round(1).tolist()} s; cores: {shares}")
+        sizes = (free_sizes[0] - np.array(free_sizes[first_index : next_index + 1])) / 1e9
+        print(
+            f"{name}: 50%, 90%, last at {quantiles.round(1).tolist()} s; cores: {shares}; "
+            f"memory: median {np.median(sizes):.1f} GB, peak {sizes.max():.1f} GB"
+        )
         first_index = next_index
 
 
@@ -163,7 +170,7 @@ def main() -> None:
         f"{summary['bundles']['offered']} delivered, digest {summary['digest'][:8]}"
     )
     if observer:
-        print_phases(observer, samples)
+        print_phases(observer, samples, free_sizes)
         print_nodes(observer)
 
 

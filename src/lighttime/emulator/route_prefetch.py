@@ -32,6 +32,8 @@ def prefetch_cost_tables(
     tables = CostTables(
         run_config.routing_tables, run_config.settings.processing_delay, keeps_workspace=True
     )
+    if part == 0:
+        tables.ring.use_huge_pages()
     start = 0
     while True:
         plan_time = int(progress_times.min())

@@ -1,4 +1,4 @@
-"""Transparent huge pages for shared machine code, and for the heap of a large in-process replay.
+"""Transparent huge pages for shared code and tables, and for the heap of an in-process replay.
 
 A node wakes with an empty TLB and with page tables that are in no cache (journal/node-memory.md).
 """
@@ -23,6 +23,7 @@ _MAPPING_PATTERN: Final = re.compile(
 )
 _HEAP_PATTERN: Final = re.compile(rb"^(\w+)-(\w+) rw-p 0+ 00:00 0 *(?:\[heap\])?$", re.MULTILINE)
 _MREMAP_FIXED: Final = 3  # with MREMAP_MAYMOVE, which it requires
+_MAP_FIXED: Final = 0x10
 _MADV_HUGEPAGE: Final = 14
 _MADV_COLLAPSE: Final = 25  # from Linux 6.1
 _MIN_RESIDENT_SHARE: Final = 0.9  # of a huge page that is collapsed; the rest takes new memory
@@ -83,6 +84,44 @@ def remap_code_to_huge_pages() -> None:
         if libc.mprotect(copy, size, mmap.PROT_READ | mmap.PROT_EXEC):
             return
         libc.mremap(copy, size, size, _MREMAP_FIXED, ctypes.c_void_p(page))
+
+
+def _get_address(memory: mmap.mmap | memoryview) -> int:
+    return ctypes.addressof(ctypes.c_char.from_buffer(memory))
+
+
+def map_shared_memory(size: int) -> memoryview:
+    """Return at least `size` zeros that forks share, aligned for `collapse_shared_memory`."""
+    page_size = get_huge_page_size() or mmap.PAGESIZE
+    size += -size % page_size
+    reservation = mmap.mmap(-1, size + page_size, mmap.MAP_PRIVATE)
+    memory = memoryview(reservation)[-_get_address(reservation) % page_size :][:size]
+    libc = ctypes.CDLL(None, use_errno=True)
+    libc.mmap.restype = ctypes.c_ssize_t
+    address = libc.mmap(
+        ctypes.c_void_p(_get_address(memory)),
+        ctypes.c_size_t(size),
+        mmap.PROT_READ | mmap.PROT_WRITE,
+        mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _MAP_FIXED,
+        -1,
+        ctypes.c_long(0),
+    )
+    if address == -1:
+        raise OSError(ctypes.get_errno(), f"cannot map {size} bytes of shared memory")
+    return memory
+
+
+def collapse_shared_memory(memory: memoryview) -> None:
+    """Move `memory`, from `map_shared_memory`, to huge pages for all processes that share it.
+
+    They may use it meanwhile. All of it becomes resident, and needs no page table in any of them.
+    """
+    if page_size := get_huge_page_size():
+        libc = ctypes.CDLL(None)
+        for offset in range(0, len(memory), page_size):
+            bytes(memory[offset : offset + 1])  # the kernel skips a range without any page
+            address = ctypes.c_void_p(_get_address(memory) + offset)
+            libc.madvise(address, ctypes.c_size_t(page_size), _MADV_COLLAPSE)
 
 
 def _list_resident_heap_pages(page_size: int) -> list[int]:

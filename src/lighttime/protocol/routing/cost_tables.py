@@ -12,6 +12,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.constants import HOUR
+from lighttime.plan.huge_pages import collapse_shared_memory, map_shared_memory
 from lighttime.plan.model import IntArray
 from lighttime.protocol.routing.cost_kernel import (
     build_cost_table,
@@ -55,9 +56,9 @@ def _count_max_labels(min_entry_count: int) -> int:
     return _MIN_LABEL_COUNT + _LABELS_PER_ENTRY * min_entry_count
 
 
-def _map_array(length: int, flags: int) -> IntArray:
+def _map_array(length: int) -> IntArray:
     """Return zeros that take memory only once written, and return it to the system when freed."""
-    return np.frombuffer(mmap.mmap(-1, length * _ELEMENT_SIZE, flags), dtype=np.int64)
+    return np.frombuffer(mmap.mmap(-1, length * _ELEMENT_SIZE, mmap.MAP_PRIVATE), dtype=np.int64)
 
 
 class TableRing:
@@ -80,10 +81,19 @@ class TableRing:
         self._base: int = 1 + target_count * _KEYS_PER_TARGET
         self._lock: AbstractContextManager[object] = lock or threading.Lock()
         self._is_shared = lock is not None
-        flags = mmap.MAP_SHARED if self._is_shared else mmap.MAP_PRIVATE
-        self._array = _map_array(self._base + self._capacity, flags)
+        length = self._base + self._capacity
+        self._array: IntArray = (
+            np.frombuffer(map_shared_memory(length * _ELEMENT_SIZE), np.int64)
+            if self._is_shared
+            else _map_array(length)
+        )
         self._elements = self._array.data
         self._elements[0] = 2 * self._capacity  # so that position 0 counts as overwritten
+
+    def use_huge_pages(self) -> None:
+        """Save each process that shares the ring its page faults and page tables."""
+        if self._is_shared:
+            collapse_shared_memory(self._elements.cast("B"))
 
     def find_table(self, target: int, key: int) -> tuple[IntArray, int]:
         """Return a table and its position, or (NO_TABLE, 0)."""
@@ -207,7 +217,7 @@ class CostTables:
     def _get_workspace(self, length: int) -> IntArray:
         if length <= len(self._workspace):
             return self._workspace[:length]
-        workspace = _map_array(length, mmap.MAP_PRIVATE)
+        workspace = _map_array(length)
         if self.keeps_workspace:
             self._workspace = workspace
         return workspace
