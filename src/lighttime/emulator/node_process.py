@@ -175,6 +175,10 @@ def _run_incarnations(
         loop.run_until_stop()
 
 
+def _has_scripted_crashes(context: NodeContext) -> bool:
+    return any(crash.node == context.node for crash in context.run_config.crashes)
+
+
 def _can_use_movers(context: NodeContext) -> bool:
     """Return whether all nodes of the run leave their payload I/O to threads."""
     run_config = context.run_config
@@ -195,7 +199,7 @@ def _run_unpaced(
     """Return True if the node has closed, and False if pacing begins."""
     run_config = context.run_config
     # Frames in flight must survive a scripted crash, which frees the sender's extents.
-    if run_config.speed is None and all(crash.node != context.node for crash in run_config.crashes):
+    if run_config.speed is None and not _has_scripted_crashes(context):
         sync.node.payloads.zero_copy_peers = {
             peer
             for peer in run_config.plan.get_neighbors(context.node)
@@ -235,7 +239,7 @@ def _run_paced(
 
 
 def run_node(context: NodeContext) -> None:
-    set_node_thresholds(len(context.run_config.plan.nodes))
+    set_node_thresholds(len(context.run_config.plan.nodes), _has_scripted_crashes(context))
     context.status[STATUS_PID] = os.getpid()
     _reserve_descriptors(context)
     if context.run_config.speed is None:

@@ -12,11 +12,26 @@ _THRESHOLDS: Final = (20_000, 20, 100)
 _MAX_YOUNG_COUNT: Final = 4_000_000
 _MAX_REPLAY_YOUNG_COUNT: Final = 1_000_000  # the same for an in-process replay
 _OLD_THRESHOLDS: Final = (4, 4)
+_BACKOFF_FACTOR: Final = 16
 
 
-def set_node_thresholds(node_count: int) -> None:
-    """Bound the garbage of all nodes. In a small run, rare collections traverse backlogs less."""
-    gc.set_threshold(_MAX_YOUNG_COUNT // node_count, *_OLD_THRESHOLDS)
+def set_node_thresholds(node_count: int, has_crashes: bool) -> None:
+    """Bound the garbage of all nodes. In a small run, rare collections traverse backlogs less.
+
+    All nodes wait for the collection of one, so it backs off while it finds little garbage. It does
+    not if the node `has_crashes`, whose garbage only a collection of all generations finds.
+    """
+    min_threshold = _MAX_YOUNG_COUNT // node_count
+    gc.set_threshold(min_threshold, *_OLD_THRESHOLDS)
+
+    def adjust_threshold(phase: str, statistics: dict[str, int]) -> None:
+        if phase == "stop":
+            threshold = min(_BACKOFF_FACTOR * gc.get_threshold()[0], _MAX_REPLAY_YOUNG_COUNT)
+            has_garbage = statistics["collected"] > min_threshold // 4
+            gc.set_threshold(min_threshold if has_garbage else threshold, *_OLD_THRESHOLDS)
+
+    if min_threshold < _MAX_REPLAY_YOUNG_COUNT and not has_crashes:
+        gc.callbacks.append(adjust_threshold)
 
 
 @contextmanager

@@ -14,6 +14,8 @@ _M_TOP_PAD: Final = -2
 _M_MMAP_THRESHOLD: Final = -3
 _M_ARENA_MAX: Final = -8
 
+_libc: Final = ctypes.CDLL(None)
+
 
 def get_resident_bytes(pid: int) -> int:
     """Return 0 if process `pid` has exited."""
@@ -37,7 +39,7 @@ def get_available_bytes() -> int:
 def release_free_memory() -> None:
     """Return the free pages of the heap to the kernel."""
     with suppress(AttributeError):
-        ctypes.CDLL(None).malloc_trim(0)
+        _libc.malloc_trim(0)
 
 
 def retain_freed_memory() -> None:
@@ -55,4 +57,4 @@ def limit_freed_memory() -> None:
 def _set_malloc_options(options: dict[int, int]) -> None:
     with suppress(AttributeError):
         for option, value in options.items():
-            ctypes.CDLL(None).mallopt(option, value)
+            _libc.mallopt(option, value)
