@@ -1,7 +1,7 @@
 # History check
 
 The audit reads the nodes' own ledgers, so it cannot see what clients were told. The
-[history check](../docs/history-check.md) was written from the documents' promises, separately from
+[history check](../docs/internals/history-check.md) was written from the documents' promises, separately from
 the code that it tests.
 
 ## Bugs found
@@ -77,7 +77,7 @@ to forward, the threshold of [lazy recovery](lazy-recovery.md).
 Chain A has four 1 MB nodes and opposing routes. It was meant to deadlock, but the reserves kept it
 moving. Chain B does: two 1 MB nodes send each other 700 kB submissions through a 400 kB relay.
 
-Three 4-core hosts passed with the faults that [the manual](../docs/history-check.md#results) lists,
+Three 4-core hosts passed with the faults that [the manual](../docs/internals/history-check.md#results) lists,
 and `status` named the silent host in both partitions. A day of Halcyon traffic without clients went
 through a partition, a pause and a one-way partition of 12 s each. Its launcher was then killed, its
 run directory deleted, and `resume --hosts` completed it with the one-host digest and no restart.
@@ -330,7 +330,7 @@ All promises held in these runs of the compiled build, one per row.
 ## Power losses and epoch changes
 
 Voters and witnesses added promises that the check could not break. It began an epoch only for an empty disk, never omitted a host,
-and its "host crash" kept the page cache, so a missing sync was invisible. It now has the [host faults](../docs/history-check.md#faults).
+and its "host crash" kept the page cache, so a missing sync was invisible. It now has the [host faults](../docs/internals/history-check.md#faults).
 With `os.fdatasync` replaced by a no-op, a check with 30 kills and pauses fails `no-loss` for 36 bundles, and `witness`.
 
 | Attempt | What went wrong |

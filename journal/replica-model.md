@@ -34,7 +34,7 @@ receipt: the mirror was the only witness.
 
 "No surviving witness" is easy to state too generously: a design that witnesses nothing would satisfy it. So the oracle
 tracks who has recorded each commit and each epoch record, requires another host's record before each confirmation, and excuses a
-contradiction only if an old disk has removed that very fact from all witnesses. docs/verification.md has the table. Four
+contradiction only if an old disk has removed that very fact from all witnesses. docs/internals/verification.md has the table. Four
 versions were too generous, and each was tightened after reading shrunk traces of the outcome `limit`, or after a disabled rule went
 unnoticed:
 
@@ -69,7 +69,7 @@ while unreachable, and was listed again after the rollback.
 
 Over 300,000 schedules ran in all. Their other reports, about twenty, were faults of the oracle: it missed a repeated acceptance, a copy's
 facts or an acceptance that a restore had removed, or took a diverged replica for sufficient. Three of them widened the limit, which
-docs/verification.md states: a copy that votes beside its original, an emptied voter that receives a known epoch from a directory that has not
+docs/internals/verification.md states: a copy that votes beside its original, an emptied voter that receives a known epoch from a directory that has not
 recorded deploying it, and an incomplete replica, which `resume` does not see.
 
 One sequence stays open. In seed 508687, a host's disk is copied, and the copy is listed while the original runs. One launcher has the votes of

@@ -1,4 +1,4 @@
-"""Check that no failure changes the result of an unpaced run. See docs/verification.md."""
+"""Check that no failure changes an unpaced run's result. See docs/internals/verification.md."""
 
 import argparse
 import contextlib

@@ -10,7 +10,7 @@ store. Accepted bundles were in no ledger, and `stop` exited with 0. In the last
 **Cause.** Nothing recorded which replica was complete in which epoch. The launcher counted an assigned mirror as a copy, forgot
 omitted hosts, and took its own `has_started` for the state of the stores. No one checked which disk answered at an address.
 
-**Fix.** The rules in [storage](../../docs/storage.md#which-replica-is-current). Frames record their incarnations, replicas have an
+**Fix.** The rules in [storage](../../docs/internals/storage.md#which-replica-is-current). Frames record their incarnations, replicas have an
 identity, hosts record an epoch before its clock starts, and `plan_epoch` places nodes by the hosts' inventories. A mirror refuses a
 node that expects another host. A restarted daemon asks its present and former peers before it starts a node, and a launcher
 kills the nodes of an earlier epoch.

@@ -12,7 +12,7 @@
   are intact, and restarts its node. Any other failure of the writer runs the same check, since it may be the first symptom.
 - **Limits:** A store's payload file has several writing threads, so its mtime says nothing; if it alone is overwritten,
   its checksums find that at the next use, recovery or close. A node that is killed within about a second of the restore, or
-  a restore that changes the files again during the node's restart, equals a restore of a closed store (docs/storage.md).
+  a restore that changes the files again during the node's restart, equals a restore of a closed store (docs/internals/storage.md).
   If the other replica is lost too, the disk has the same bytes as after a kill at the time of the backup, and only
   [a client that has seen a later frame](../confirmed-sequence.md) reveals the restore. The case without one is the xfail of
   `test_mirrored_store_that_is_killed_before_its_next_verification_keeps_its_commits`.

@@ -34,7 +34,7 @@ Twenty without deadlines kept their digests.
 
 - **Later fix:** A bundle that had left its reserved path was sent after reserved ones with later deadlines. In its last timely pass it now precedes those that outlive the next route.
   Seed 2 has 11 late products instead of 16. Ranking it among the queued bundles failed, because the reserved ones arrived after it.
-- **No fault:** Checkpoint timeouts are recorded six hours after their blocks on a lost track. The first is on time, one [probe](../../docs/transfers.md#probes) follows per round trip,
+- **No fault:** Checkpoint timeouts are recorded six hours after their blocks on a lost track. The first is on time, one [probe](../../docs/internals/transfers.md#probes) follows per round trip,
   and the other 522 are recorded when they are resent, in the last round trip.
 - **Not built:** A second copy on another route, which is the only protection against a lost last track.
 - **Test:** `tests/solvers/test_reserved_deadlines.py`.

@@ -12,7 +12,7 @@
   [Witnesses](../confirmed-sequence.md) have since replaced this check, and cover the cases below that it did not.
 - **Rejected:** Failing only in `set_elapsed_time`. After a power loss of all hosts, `record_service` writes the record
   first, and `resume` would continue from the old store in a new epoch.
-- **Not covered:** A backup from after the record, which is the limit in `docs/storage.md`, and
+- **Not covered:** A backup from after the record, which is the limit in `docs/internals/storage.md`, and
   [a restore after a failed `resume`](restore-after-failed-resume.md). Read, not tested: a backup whose store has confirmed
   frames of an earlier epoch; an epoch with `has_stores` whose clock no host still has, unless a launcher finds it in `run.json`;
   and a run without any remaining proof, as when all hosts and `run.json` are restored, or the only host with nodes

@@ -34,7 +34,7 @@ def list_anchors(page):
 
 def test_relative_links_resolve():
     broken = []
-    for page in [*ROOT.glob("*.md"), *(ROOT / "docs").glob("*.md")]:
+    for page in [*ROOT.glob("*.md"), *(ROOT / "docs").rglob("*.md")]:
         for target, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
             path = page.parent / target if target else page
             if not path.exists() or (anchor and anchor not in list_anchors(path)):

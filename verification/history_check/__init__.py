@@ -1,1 +1,1 @@
-"""Checks what live clients observe under faults against the promises in docs/history-check.md."""
+"""Checks what live clients observe under faults against docs/internals/history-check.md."""

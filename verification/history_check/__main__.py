@@ -1,4 +1,4 @@
-"""Run clients through faults, and check what they recorded. See docs/history-check.md."""
+"""Run clients through faults, and check what they recorded. See docs/internals/history-check.md."""
 
 import argparse
 import json

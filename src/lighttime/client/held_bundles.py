@@ -1,7 +1,7 @@
 """The client bundles, reports and mailboxes that a node held when its run ended.
 
 On one machine they are read from the node's store, which is never changed. A remote host exports
-them to two files, which the launcher collects. See docs/storage.md.
+them to two files, which the launcher collects. See docs/internals/storage.md.
 """
 
 import os

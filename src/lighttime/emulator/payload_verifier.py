@@ -1,4 +1,4 @@
-"""Verifies the stored payloads of clients, and repairs them where possible (docs/storage.md)."""
+"""Verifies and repairs the stored payloads of clients (docs/internals/storage.md)."""
 
 from crc32c import crc32c
 

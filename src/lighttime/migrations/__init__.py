@@ -1,1 +1,1 @@
-"""Converts what earlier releases have left on disk. docs/storage.md lists each conversion."""
+"""Converts what earlier releases have left on disk. See docs/internals/storage.md."""

@@ -1,4 +1,4 @@
-"""Compares the replicas of one node, without I/O. docs/storage.md has the rules."""
+"""Compares the replicas of one node, without I/O. docs/internals/storage.md has the rules."""
 
 from collections.abc import Iterable
 

@@ -1,4 +1,4 @@
-"""Encoding and recovery of log segments, without I/O. See docs/storage.md.
+"""Encoding and recovery of log segments, without I/O. See docs/internals/storage.md.
 
 A frame is written only after the previous one is durable. An invalid frame is therefore a torn
 write if no valid frame follows it, and corruption otherwise. Only a lagging mirror syncs several

@@ -1,7 +1,7 @@
 """Decides which replicas of a node suffice to commit and to recover, without I/O.
 
 A frame is durable on the store and any one mirror. The store alone, or else all mirrors together,
-therefore have every confirmed frame: they are a *read quorum*. docs/storage.md has the rules.
+therefore have every confirmed frame: they are a *read quorum*. See docs/internals/storage.md.
 """
 
 from collections.abc import Collection, Iterable, Mapping

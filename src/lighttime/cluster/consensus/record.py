@@ -1,4 +1,4 @@
-"""The value on which a run's voters agree. docs/clusters.md has the rules."""
+"""The value on which a run's voters agree. See docs/internals/epochs.md."""
 
 import msgspec
 

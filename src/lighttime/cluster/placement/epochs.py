@@ -1,4 +1,4 @@
-"""Plans a run's next epoch from what its hosts hold, without I/O. See docs/clusters.md."""
+"""Plans a run's next epoch from what its hosts hold, without I/O. See docs/internals/epochs.md."""
 
 import msgspec
 

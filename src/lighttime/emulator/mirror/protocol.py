@@ -1,4 +1,4 @@
-"""The messages between a node and its mirror or witness. See docs/storage.md."""
+"""The messages between a node and its mirror or witness. See docs/internals/storage.md."""
 
 from collections.abc import Iterable
 from typing import Annotated, Final

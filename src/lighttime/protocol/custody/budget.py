@@ -58,7 +58,7 @@ def _measure_unused_change(balance: int, size: int) -> int:
 
 
 class StorageBudget:
-    """The storage use of one node by class (docs/flow-control.md).
+    """The storage use of one node by class (docs/internals/flow-control.md).
 
     `largest_bundle` is the charge of the largest bundle that the node expects.
     """

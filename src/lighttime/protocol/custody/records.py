@@ -1,4 +1,4 @@
-"""The durable records of a node, as 64-bit words. docs/storage.md has their layout."""
+"""The durable records of a node, as 64-bit words. docs/internals/storage.md has their layout."""
 
 from __future__ import annotations
 

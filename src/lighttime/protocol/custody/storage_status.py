@@ -1,4 +1,4 @@
-"""The storage status block that travels with every custody signal (docs/flow-control.md)."""
+"""The storage status block of every custody signal (docs/internals/flow-control.md)."""
 
 from typing import Final, NamedTuple
 
