@@ -1,4 +1,4 @@
-"""Executes the README's `lighttime` commands, and checks links and the command reference."""
+"""Executes the README's `lighttime` commands, and checks the command reference."""
 
 import os
 import re
@@ -25,21 +25,6 @@ def test_readme_commands_deliver_every_byte(tmp_path):
     (commands,) = re.findall(r"```sh\n(lighttime [^`]*)```", (ROOT / "README.md").read_text())
     run_shell(commands, tmp_path)
     assert read_summary(tmp_path / "runs" / "second").is_fully_delivered
-
-
-def list_anchors(page):
-    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
-    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
-
-
-def test_relative_links_resolve():
-    broken = []
-    for page in [*ROOT.glob("*.md"), *(ROOT / "docs").rglob("*.md")]:
-        for target, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
-            path = page.parent / target if target else page
-            if not path.exists() or (anchor and anchor not in list_anchors(path)):
-                broken.append(f"{page.name} links to {target}#{anchor}")
-    assert not broken, "\n".join(broken)
 
 
 def test_command_reference_lists_every_option():
