@@ -163,6 +163,17 @@ def test_storage_of_a_source_counts_from_the_submission(tmp_path):
     assert peaks.tolist() == [1256 * count for count in (1, 2, 3, 3, 3, 0)]
 
 
+@pytest.mark.parametrize(("storage", "final_count"), [(10_000_000, 8), (500_000, 4)])
+def test_storage_of_a_source_has_the_accepted_submissions_of_a_retry_flow(
+    tmp_path, storage, final_count
+):
+    flow = make_flow("a", "b", size=100_000, count=8, interval=200, retry=True)
+    contacts = make_bidirectional_contacts("a", "b", 30_000, 90_000)
+    run = create_run(tmp_path, make_run_config(contacts, [flow], storage={"a": storage}))
+    peaks = run.find_peak_storage(0, np.array([0, 100, 300, 500, 2000]) * SECOND)
+    assert (peaks // 100_000).tolist() == [1, 2, 3, final_count]
+
+
 def test_live_run_projects_the_arrival(tmp_path, capsys):
     contacts = [*make_bidirectional_contacts("a", "relay", 500_000, 501_000)]
     contacts += make_bidirectional_contacts("relay", "b", 900_000, 901_000, 1e6, 600)

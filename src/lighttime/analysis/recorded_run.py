@@ -179,8 +179,9 @@ class RecordedRun:
     def _list_unrecorded_changes(self, node: int) -> tuple[IntArray, IntArray]:
         """Return the sorted times and sizes by which the accepted bytes without a record change.
 
-        A source charges a submission at its creation, and records it when it routes it. The
-        acceptance of a retried one has no known time. A restart repeats the records that it lost.
+        A source charges a submission at its creation, and records it when it routes it. A flow with
+        `retry` can be charged later, and is recorded within `RETRY_PERIOD` of that, so its records
+        suffice. A restart repeats the records that it lost.
         """
         flows = self.plan.flows
         streams = [

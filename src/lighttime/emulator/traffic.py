@@ -127,6 +127,8 @@ class FlowSource(Timer):
         self.is_backlog: bool = flow.is_backlog
         self._is_deferrable = _can_defer_dispatch(agent, flow)
         self._max_deferral: int = min(flow.min_lifetime, flow.min_deadline) // MIN_SLACK_PERIODS
+        if flow.retry:  # its ACCEPT records are the only evidence of when it was admitted
+            self._max_deferral = min(self._max_deferral, RETRY_PERIOD)
         self._total_count: int = flow.count_submissions(agent.context.plan.end)
         self._recorded_count = agent.journal.get_counter(self._cursor_name)
         self._decided_count = self._recorded_count
