@@ -62,6 +62,12 @@ def test_mapped_titles_replace_the_known_ones(tmp_path):
     assert any("'Start' is ignored" in warning for warning in contacts.warnings)
 
 
+def test_mapped_duration_and_range_replace_an_unmapped_end_and_delay(tmp_path):
+    text = "from,to,start,end,rate_bps,latency,Locked,Far\na,b,0,600,8,1,5,2997924.58"
+    columns = ("duration (min)", "Locked"), ("range (km)", "Far")
+    assert list_rows(load_plan_text(tmp_path, text, columns=columns)) == [("a", "b", 0, 300, 8, 10)]
+
+
 @pytest.mark.parametrize(
     ("changes", "message"),
     [

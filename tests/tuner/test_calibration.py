@@ -95,6 +95,15 @@ def test_column_mapping_gives_the_same_result(tmp_path):
     assert pl.read_csv(tmp_path / "out" / "passes.csv")["actual_size"].sum() == 7_200_000
 
 
+def test_mapped_column_replaces_its_unmapped_alternative(tmp_path):
+    titles = "From,To,Track,start,end,Locked,volume (MB)"
+    row = "DSS-14,probe,probe->DSS-14,2030-01-01 10:00,2030-01-01 11:00,30,0.9"
+    columns = {"link": "Track", "duration (min)": "Locked"}
+    result = calibrate_text(tmp_path, f"{titles}\n{row}\n", columns=columns)
+    assert result.passes.select("link", "outcome").rows() == [("probe->DSS-14", "cut_short")]
+    assert any("'end' is ignored" in text for text in result.summary.warnings)
+
+
 @pytest.mark.parametrize(
     ("columns", "message"),
     [
@@ -102,6 +111,7 @@ def test_column_mapping_gives_the_same_result(tmp_path):
         (OWN_COLUMNS | {"end": "EOS"}, "unknown title 'EOS'"),
         (OWN_COLUMNS | {"rate": "DL"}, "unknown column 'rate'"),
         ({"link": "Track", "start": "BOT", "end": "EOT", "volume": "Data"}, "a bare number"),
+        ({"volume": "Data (Mb)"}, r"as in 'volume \(MB\)' or 'volume \(Mbit\)'"),
     ],
 )
 def test_invalid_column_mapping_is_refused(tmp_path, columns, message):

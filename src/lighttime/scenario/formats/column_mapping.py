@@ -7,7 +7,6 @@ from typing import Final
 from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.scenario.formats.csv_header import (
-    QUANTITY_KINDS,
     Field,
     Header,
     find_header,
@@ -19,6 +18,22 @@ from lighttime.scenario.formats.options import ColumnMapping, describe_option
 from lighttime.scenario.formats.reference_statements import remove_reference_term
 
 _STATUS_FIELDS: Final = {"status": Field("status", "status")}
+# Readers prefer the columns of each value to that of its key. A mapped key must win instead.
+_PREFERRED_MEANINGS: Final = {
+    "duration": ("end",),
+    "range": ("delay",),
+    "end_range": ("end_delay",),
+    "link": ("source", "destination"),
+}
+_EXAMPLE_UNITS: Final = {
+    "date": ("UTC",),
+    "time": ("UTC", "s"),
+    "duration": ("s", "min"),
+    "rate": ("kbit/s",),
+    "size": ("MB", "Mbit"),
+    "range": ("km",),
+    "probability": ("%",),
+}
 
 
 class MappedFields:
@@ -49,14 +64,17 @@ class MappedFields:
                 self._units[meaning] = unit
             name, title_unit = split_unit(title, kind)
             has_remark = not (unit or title_unit) and re.search(r"[(\[]\s*\w", name)
-            if has_remark and kind in (*QUANTITY_KINDS, "date"):
+            if has_remark and kind in _EXAMPLE_UNITS:
+                examples = " or ".join(f"'{key} ({item})'" for item in _EXAMPLE_UNITS[kind])
                 raise InputError(
                     f"columns: the unit of {title!r} is unknown; if it is none, state one in "
-                    f"the key, as in '{key} (UTC)' or '{key} (s)'"
+                    f"the key, as in {examples}"
                 )
             letters = re.sub(r"[\W_]", "", unicodedata.normalize("NFKC", name).lower())
             self.fields[meaning] = Field(letters, kind, is_mapped=True)
-        self.fields |= {key: field for key, field in fields.items() if key not in self.fields}
+        replaced = {item for key in self.fields for item in _PREFERRED_MEANINGS.get(key, ())}
+        replaced.update(self.fields)
+        self.fields |= {key: field for key, field in fields.items() if key not in replaced}
 
     def find_header(
         self, path: str, text: str, min_title_count: int, *, is_required: bool = True
