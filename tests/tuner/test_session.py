@@ -340,6 +340,18 @@ def test_crashes_of_the_error_model_fail_validation(tune):
     assert result.get_exit_status() == 3
 
 
+def test_proof_that_needs_each_expiry_is_not_attributed_to_random_outages(tune):
+    """The first pass carries half of `urgent`, which expires before the second."""
+    contacts = make_bidirectional_contacts("a", "b", 100, 104)
+    contacts += make_bidirectional_contacts("a", "b", 1000, 1100)
+    flows = [
+        make_flow("a", "b", name="urgent", count=50, size=20_000, lifetime=500),
+        make_flow("a", "b", name="routine", count=1, size=20_000),
+    ]
+    result = tune(make_scenario(contacts, flows, end=1200, error_model=ErrorModel(lost=0.01)))
+    assert result.diagnosis.lines[0].startswith("Proved impossible: even without outages")
+
+
 @pytest.mark.parametrize(
     ("downlink_end", "storage", "phrases"),
     [

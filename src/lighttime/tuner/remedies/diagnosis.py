@@ -202,16 +202,19 @@ def diagnose_misses(
     if sample.stress:
         subject = f"Without {sample.stress.description}, the scenario"
     sample_plan = _build_sample_plan(model, Trial(settings, sample))
+    stated_proof = proof
     if not proof and not outcome.is_complete:
-        proof = _prove_sample_impossible(sample_plan, settings)
+        stated_proof = proof = _prove_sample_impossible(sample_plan, settings)
         scope = "with the scripted or measured outages and link values"
         if sample.stress:
             scope = f"in the scenario itself without {sample.stress.description}"
         elif model.has_random_outages() and sample not in model.list_observed_samples():
             scope = "for one sample only, whose outages were drawn at random and not observed"
+            if proof and (general := _prove_sample_impossible(model.build_best_plan(), settings)):
+                stated_proof, scope = general, describe_best_case(model)
     diagnosis = (
-        describe_proof(plan, proof, scope)
-        if proof
+        describe_proof(plan, stated_proof, scope)
+        if stated_proof
         else _describe_use(plan, sample_plan.contacts, outcome)
     )
     diagnosis.delivered_bytes = outcome.delivered_bytes
