@@ -15,10 +15,11 @@ from lighttime.plan.errors import InputError
 from lighttime.replay.paired import (
     Measures,
     compute_t_quantile,
-    estimate_difference,
     rank_candidates,
+    summarize_difference,
 )
 from lighttime.tuner.whatif.options_file import read_options
+from lighttime.tuner.whatif.text import format_difference, tabulate_options
 from tests.support.commands import capture_command
 from tests.support.whatif import DAY_ONE, OPTIONS, build_rover_scenario, compare_inline, make_pass
 
@@ -47,9 +48,16 @@ def test_late_and_dropped_products_are_a_cost(result):
     assert options["borrow"].rank < options["failed"].rank < options["drop"].rank
     assert options["failed"].missed_count_difference.mean == 2
     own_difference = result.options[0].latency_difference_s
-    assert own_difference.low == own_difference.mean == own_difference.high == 0
+    assert own_difference.minimum == own_difference.mean == own_difference.maximum == 0
     difference = options["failed"].cost_difference
-    assert difference.higher_count == 5 and difference.low < difference.mean < difference.high
+    costs = [[item.cost for item in option.samples] for option in result.options]
+    differences = np.subtract([item.cost for item in options["failed"].samples], costs[0])
+    assert (difference.minimum, difference.maximum) == (differences.min(), differences.max())
+    assert difference.higher_count == 5
+    tail = 0.05 / (2 * len(OPTIONS) * (len(OPTIONS) - 1))
+    probability = options["failed"].higher_cost_probability
+    assert (probability.low, probability.high) == (pytest.approx(tail ** (1 / 5), 1e-5), 1)
+    assert result.options[0].higher_cost_probability is None
     assert [sample.late_count for sample in options["drop"].samples] == [1] * 5
     assert (options["drop"].dropped_count, options["drop"].dropped_bytes) == (1, 10**6)
 
@@ -259,21 +267,14 @@ def test_chance_rarely_separates_equal_options_and_pairing_finds_a_small_gain():
     assert rank_candidates(pair, is_random=True) == {1: (1, None, ""), 0: (2, 1, "cost")}
 
 
-@pytest.mark.parametrize("sample_count", [5, 20])
-@pytest.mark.parametrize("baseline_chance", [0, 0.2])
-def test_interval_covers_a_mean_difference_that_comes_from_rare_samples(
-    sample_count, baseline_chance
-):
-    """One option is worse by 1 in 8% of the samples. A plain t interval covers at most 81%."""
-    random, intervals = np.random.default_rng(0), []
-    for _ in range(200):
-        baseline = 1.0 * (random.random(sample_count) < baseline_chance)
-        values = baseline + (random.random(sample_count) < 0.08)
-        difference = estimate_difference(values, baseline, True)
-        assert (difference.low is None) == (np.ptp(values) == np.ptp(baseline) == 0)
-        intervals += [] if difference.low is None else [(difference.low, difference.high)]
-    assert len(intervals) > 50
-    assert np.mean([low <= 0.08 <= high for low, high in intervals]) >= 0.95
+def test_table_has_the_range_of_the_samples_and_an_interval_of_the_chance(result):
+    """No interval of the mean is stated, because none covers a loss that all samples lack."""
+    table = tabulate_options(result.summary)
+    cells = {row[1]: dict(zip(table.headers, row, strict=True)) for row in table.rows}
+    assert cells["failed"]["Costs more in"] == "5 of 5 (26% to 100%)"
+    assert cells["borrow"]["Costs more in"] == "0 of 5 (0% to 74%)"
+    difference = summarize_difference(np.array([1.0, 2.0, 7.0]), np.array([2.0, 2.0, 3.0]))
+    assert format_difference(difference) == "+1 (-1 to +4)"
 
 
 def test_example_notebook_runs(tmp_path, capsys):

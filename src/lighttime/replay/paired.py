@@ -13,11 +13,14 @@ from lighttime.replay.selection import SIGNIFICANCE_LEVEL, compute_p_value
 
 
 class Difference(msgspec.Struct, frozen=True):
-    """The mean of paired differences. Random samples that are all equal give no interval."""
+    """Paired differences of the samples.
+
+    The mean has no confidence interval: a loss that no sample has can move it by any amount.
+    """
 
     mean: float
-    low: float | None
-    high: float | None
+    minimum: float
+    maximum: float
     higher_count: int  # of the samples with a positive difference
     lower_count: int
 
@@ -55,26 +58,15 @@ def _compute_half_width(differences: FloatArray, outlier: float, level: float) -
     return compute_t_quantile(level, count - 1) * math.sqrt(variance / count)
 
 
-def estimate_difference(
-    values: FloatArray,
-    baseline: FloatArray,
-    is_random: bool,
-    level: float = SIGNIFICANCE_LEVEL,
-    other_values: Sequence[FloatArray] = (),
-) -> Difference:
-    """Return the mean of `values - baseline`, with the interval of confidence 1 - `level`.
-
-    It allows for a rare sample that differs by the range of all values, including the
-    `other_values` of further candidates. Samples that all agree say nothing of a rare one.
-    """
+def summarize_difference(values: FloatArray, baseline: FloatArray) -> Difference:
     differences = values - baseline
-    mean, counts = float(differences.mean()), ((differences > 0).sum(), (differences < 0).sum())
-    if not (np.ptp(values) or np.ptp(baseline)):
-        bound = None if is_random else mean
-        return Difference(mean, bound, bound, *map(int, counts))
-    outlier = float(np.ptp([values, baseline, *other_values]))
-    width = _compute_half_width(differences, outlier, level)
-    return Difference(mean, mean - width, mean + width, *map(int, counts))
+    return Difference(
+        mean=float(differences.mean()),
+        minimum=float(differences.min()),
+        maximum=float(differences.max()),
+        higher_count=int((differences > 0).sum()),
+        lower_count=int((differences < 0).sum()),
+    )
 
 
 def compute_pair_level(candidate_count: int) -> float:
@@ -85,10 +77,7 @@ def compute_pair_level(candidate_count: int) -> float:
 def _is_reliably_higher(
     values: FloatArray, baseline: FloatArray, is_random: bool, level: float
 ) -> bool:
-    """Return whether a t test or, because one outlier weakens that, the sign test says so.
-
-    Only the sign is at stake, so the outlier is smaller than that of `estimate_difference`.
-    """
+    """Return whether a t test or, because one outlier weakens that, the sign test says so."""
     differences = values - baseline
     if not differences.mean() > 0:
         return False

@@ -74,10 +74,13 @@ def _bound_probability(count: int, trial_count: int, level: float = _TAIL) -> fl
     return high
 
 
-def estimate_probability(count: int, trial_count: int) -> Estimate:
-    """Return the share of `count` in `trial_count`, with its Clopper-Pearson interval."""
-    low = _bound_probability(count - 1, trial_count, 1 - _TAIL) if count else 0.0
-    return Estimate(count / trial_count, low, _bound_probability(count, trial_count))
+def estimate_probability(count: int, trial_count: int, tail: float = _TAIL) -> Estimate:
+    """Return the share of `count` in `trial_count`, with its Clopper-Pearson interval.
+
+    Each end of the interval is wrong with a probability of at most `tail`.
+    """
+    low = _bound_probability(count - 1, trial_count, 1 - tail) if count else 0.0
+    return Estimate(count / trial_count, low, _bound_probability(count, trial_count, tail))
 
 
 def estimate_frequency(count: int, period: float) -> Estimate:

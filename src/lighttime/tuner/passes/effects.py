@@ -7,7 +7,7 @@ import numpy as np
 
 from lighttime.plan.constants import SECOND
 from lighttime.replay.outcome import Outcome
-from lighttime.replay.paired import estimate_difference
+from lighttime.replay.paired import summarize_difference
 from lighttime.tuner.passes.inventory import Track, describe_track
 from lighttime.tuner.passes.release import compute_mean_latency
 from lighttime.tuner.passes.result import PassContact, PassEffect, PassResult
@@ -23,12 +23,12 @@ _MEASURES: Final[tuple[Callable[[Outcome], float], ...]] = (
 
 
 def _measure_pass(
-    trials: PassTrials, track: Track, kept: list[Case], removed: list[Case], is_random: bool
+    trials: PassTrials, track: Track, kept: list[Case], removed: list[Case]
 ) -> PassResult:
     scenario = trials.inventory.scenario
     plan, groups = scenario.plan, [*map(trials.measure_cases, (removed, kept))]
     values = ([np.array([*map(measure, group)]) for group in groups] for measure in _MEASURES)
-    differences = (estimate_difference(new, old, is_random) for new, old in values)
+    differences = (summarize_difference(new, old) for new, old in values)
     contacts = [
         PassContact(
             plan.nodes[item.source].name,
@@ -59,12 +59,12 @@ def list_request_cases(requested: Tracks, seeds: Sequence[int]) -> list[list[Cas
 
 
 def measure_requests(
-    trials: PassTrials, requested: Tracks, seeds: Sequence[int], is_random: bool
+    trials: PassTrials, requested: Tracks, seeds: Sequence[int]
 ) -> list[PassResult]:
     """Omit each pass from the whole request, in the first of `seeds`."""
     kept, *groups = list_request_cases(requested, seeds)
     results = [
-        _measure_pass(trials, track, kept, removed, is_random)
+        _measure_pass(trials, track, kept, removed)
         for track, removed in zip(
             trials.inventory.allocate_antennas(requested), groups, strict=True
         )
@@ -73,11 +73,11 @@ def measure_requests(
     return sorted(results, key=_get_value, reverse=True)
 
 
-def measure_releases(trials: PassTrials, released: Tracks, is_random: bool) -> list[PassResult]:
+def measure_releases(trials: PassTrials, released: Tracks) -> list[PassResult]:
     """Release each pass alone in the scenario's own sample, as the search has done."""
     case = Case(trials.own_seed)
     results = [
-        _measure_pass(trials, track, [case], [case._replace(released=(track,))], is_random)
+        _measure_pass(trials, track, [case], [case._replace(released=(track,))])
         for track in released
     ]
     return sorted(results, key=_get_value)

@@ -134,8 +134,8 @@ def _summarize_passes(
         candidate_count=counts[0],
         releasable_count=counts[1],
         tested_release_count=selection.tested_release_count,
-        request=measure_requests(trials, requested, effect_seeds, options.is_random),
-        release=measure_releases(trials, selection.released, options.is_random),
+        request=measure_requests(trials, requested, effect_seeds),
+        release=measure_releases(trials, selection.released),
         options=options.options,
         warnings=options.warnings,
     )

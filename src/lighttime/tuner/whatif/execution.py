@@ -19,14 +19,14 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.units import format_count
 from lighttime.replay.log import lock_output_directory
 from lighttime.replay.paired import (
-    Difference,
     Measures,
     compute_pair_level,
-    estimate_difference,
     rank_candidates,
+    summarize_difference,
 )
 from lighttime.replay.runner import Observer, open_runner
 from lighttime.replay.samples import Sample, SampleModel
+from lighttime.replay.selection import SIGNIFICANCE_LEVEL
 from lighttime.replay.simulation import TrialResult
 from lighttime.scenario.branch_input import (
     list_sample_seeds,
@@ -40,6 +40,7 @@ from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.products import list_priority_changes, split_flows
+from lighttime.tuner.learning.estimators import estimate_probability
 from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.whatif.options_file import OptionsSource, read_options
 from lighttime.tuner.whatif.output import OUTPUT_NAMES, SUMMARY_NAME, write_outputs
@@ -105,21 +106,19 @@ def _rank_options(
     measures = [
         Measures(item.get_values("cost"), item.get_values("mean_latency_s")) for item in evaluations
     ]
-    ranks, level = rank_candidates(measures, is_random), compute_pair_level(len(measures))
+    ranks = rank_candidates(measures, is_random)
+    # The samples select the first option, so both orders of each pair count, with two tails each.
+    tail = compute_pair_level(len(measures)) / 4
     first, ranked = evaluations[next(iter(ranks))], []
     for index, (rank, winner_index, measure) in ranks.items():
         item = evaluations[index]
         dropped = item.products.filter("dropped")
         is_at_risk = ~pl.col("dropped") & (pl.col("on_time_probability") < 1)
-        differences: list[Difference] = [
-            Difference(0.0, 0.0, 0.0, 0, 0)
-            if item is first
-            else estimate_difference(
-                *(item.get_values(name), first.get_values(name), is_random, level),
-                [other.get_values(name) for other in evaluations],
-            )
+        differences = [
+            summarize_difference(item.get_values(name), first.get_values(name))
             for name in _DIFFERENCE_FIELDS
         ]
+        probability = estimate_probability(differences[0].higher_count, len(item.samples), tail)
         option = OptionResult(
             name=item.change.description,
             rank=rank,
@@ -134,6 +133,7 @@ def _rank_options(
             cost_difference=differences[0],
             missed_count_difference=differences[1],
             latency_difference_s=differences[2],
+            higher_cost_probability=probability if is_random and item is not first else None,
             samples=item.samples,
         )
         ranked.append((option, item))
@@ -187,7 +187,7 @@ def summarize_trials(
         at_s=(changes[0].time or 0) / SECOND,
         past_seed=scenario.branch.past_seed if scenario.branch else scenario.seed,
         is_random=is_random,
-        confidence=1 - compute_pair_level(len(changes)),
+        confidence=1 - SIGNIFICANCE_LEVEL,
         product_count=len(products.sizes),
         offered_bytes=int(products.sizes.sum()),
         options=[option for option, _ in ranked],

@@ -61,24 +61,23 @@ class _PageBuilder:
 
     def plot_differences(self, title: str, name: str, unit: tuple[int, str]) -> Chart:
         differences = [getattr(option, name) for option in self._options]
-        widths = [
-            (item.mean - item.low) / unit[0] if item.low is not None else 0 for item in differences
-        ]
+        error_bars = {
+            "array": [(item.maximum - item.mean) / unit[0] for item in differences],
+            "arrayminus": [(item.mean - item.minimum) / unit[0] for item in differences],
+        }
         trace = {
             "mode": "markers",
             "x": [item.mean / unit[0] for item in differences],
             "y": list(range(len(differences))),
-            "error_x": {"type": "data", "array": widths, "color": SLATE, "thickness": 1.5},
+            "error_x": {"type": "data", "color": SLATE, "thickness": 1.5} | error_bars,
             "marker": {"size": 10, "color": self._colors},
             "cliponaxis": False,
             "hovertemplate": "%{x}<extra></extra>",
         }
         xaxis = {"ticksuffix": f" {unit[1]}".rstrip(), "hoverformat": "+,.4~g"}
-        layout = build_layout(90 + 34 * len(widths), xaxis, build_row_axis(self._names))
+        layout = build_layout(90 + 34 * len(differences), xaxis, build_row_axis(self._names))
         layout |= {"showlegend": False, "shapes": [_build_zero_line()]}
-        caption = (
-            f"Mean and confidence interval of the difference to {self._names[0]}, sample by sample."
-        )
+        caption = f"Mean, least and greatest difference to {self._names[0]}, sample by sample."
         return Chart(title, [trace], layout, caption, is_half_width=True)
 
     def build_comparison(self) -> Section:

@@ -12,6 +12,7 @@ import polars as pl
 from lighttime.plan.errors import InputError
 from lighttime.replay.paired import Difference
 from lighttime.replay.runner import check_worker_options
+from lighttime.tuner.learning.estimators import Estimate
 
 FORMAT_VERSION: Final = 1
 MAX_SEED_COUNT: Final = 10_000
@@ -61,6 +62,8 @@ class OptionResult(msgspec.Struct, frozen=True):
     cost_difference: Difference
     missed_count_difference: Difference
     latency_difference_s: Difference
+    # That a further sample costs more; None for the first option, or unless `is_random`.
+    higher_cost_probability: Estimate | None
     samples: list[SampleResult]
 
     def compute_mean(self, name: str) -> float:
@@ -77,7 +80,7 @@ class WhatIfSummary(msgspec.Struct, frozen=True, kw_only=True):
     at_s: float
     past_seed: int
     is_random: bool  # whether the seed can change a replay
-    confidence: float  # of each interval; 95% for all pairs of options together
+    confidence: float  # that all intervals of `higher_cost_probability` hold together
     product_count: int
     offered_bytes: int
     options: list[OptionResult]  # by rank, then by mean cost

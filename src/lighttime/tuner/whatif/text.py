@@ -1,5 +1,6 @@
 """The verdict and the table of options, for the terminal and the page."""
 
+import math
 from typing import Final
 
 from lighttime.analysis.formatting import format_percent, format_seconds, format_time, join_names
@@ -14,7 +15,7 @@ from lighttime.tuner.whatif.result import OptionResult, WhatIfSummary
 _MAX_LISTED_COUNT: Final = 6
 _OPTION_HEADERS: Final = (
     "Rank", "Option", "Bytes on time", "Late", "Undelivered", "Dropped", "At risk",
-    "Mean latency", "Cost above the first", "Ranks below",
+    "Mean latency", "Cost above the first", "Costs more in", "Ranks below",
 )  # fmt: skip
 
 
@@ -53,9 +54,19 @@ def format_difference(difference: Difference) -> str:
     if not (difference.higher_count or difference.lower_count):
         return "0"
     text = f"{difference.mean:+.3g}"
-    if difference.low is None or difference.low == difference.high:
+    if difference.minimum == difference.maximum:
         return text
-    return f"{text} ({difference.low:+.3g} to {difference.high:+.3g})"
+    return f"{text} ({difference.minimum:+.3g} to {difference.maximum:+.3g})"
+
+
+def _format_higher_cost_count(option: OptionResult) -> str:
+    probability = option.higher_cost_probability
+    if probability is None or probability.low is None or probability.high is None:
+        return NO_VALUE
+    return (
+        f"{option.cost_difference.higher_count:,} of {len(option.samples):,} "
+        f"({math.floor(100 * probability.low)}% to {math.ceil(100 * probability.high)}%)"
+    )
 
 
 def tabulate_options(summary: WhatIfSummary) -> TextTable:
@@ -74,6 +85,7 @@ def tabulate_options(summary: WhatIfSummary) -> TextTable:
             f"{option.at_risk_count:,}",
             format_seconds(latency) if latency else NO_VALUE,
             format_difference(option.cost_difference),
+            _format_higher_cost_count(option),
             f"{option.ranks_below}, by {option.decided_by}" if option.ranks_below else "",
         ]
 
@@ -84,8 +96,12 @@ def tabulate_options(summary: WhatIfSummary) -> TextTable:
     )
     if summary.at_s:
         caption += " The latency omits what was delivered before the options hold."
-    if summary.is_random and sample_count > 1:
-        caption += " In parentheses: 95% confidence for all pairs together, if the samples vary."
+    if summary.is_random and len(summary.options) > 1:
+        caption += (
+            " In parentheses: the samples' least and greatest difference in cost, and the chance "
+            f"that a further sample costs more, with {summary.confidence:.0%} confidence for all "
+            "options together."
+        )
     rows = [*map(format_row, summary.options)]
     return TextTable("Options", _OPTION_HEADERS, rows, caption)
 
