@@ -94,6 +94,29 @@ The last makes every latency uncertain by 16% at 20 samples. On 38 further plans
 The ranking keeps the first rule, because the chosen interval never excludes 0 with 5 samples. It ranked no costs wrongly on the
 first 19 plans. On the other 38 it did in 2.3% of the sets of 5 and 1.3% of those of 20, nearly all from one plan.
 
+### The mean has no interval
+
+The plan with 51% was no exception. If segment losses make every sample vary a little, and a pass that only one option needs is
+lost in 4% of them, then 44% of the sets of 20 lack that loss and give a narrow interval around the wrong mean. No rule that
+takes its width from the samples avoids that.
+
+| Option | Verdict |
+|---|---|
+| An interval from the cost's bounds, 0 to 16 | Valid, but at least 4 wide on each side with 20 samples; typical differences are 0.1 to 1. |
+| An exact interval of the median difference | It is 0 to 0 when options differ only by rare losses, which are what matters. |
+| A caveat beside the interval | The stated 95% stays false. |
+| The samples' least and greatest difference, and a Clopper-Pearson interval of the chance that a sample costs more | Chosen. The first is a fact, and the second holds for any distribution. Its level is divided among the ordered pairs, because the samples select the first option. |
+
+The table has the share of 500 resampled sets in which all intervals cover the value of all 80 or 200 samples.
+
+| Plan | Mean cost, 5 samples | 20 samples | Chance, 5 samples | 20 samples |
+|---|---|---|---|---|
+| One orbiter, as above | 30% | 65% | 99.8% | 99.8% |
+| The worst of six Mars relay plans from orbital geometry | 100% | 94.8% | 99.8% | 99.4% |
+
+The ranking is unchanged. On two of those six plans, 7% of the sets ranked an option above one of lower mean cost. In every such case
+it does cost less in more samples than it costs more. A sign test alone would be exact, but ranks no five options with under nine samples.
+
 ## Logs, chained commands and large tables
 
 An operator's `actual_contacts` end at the present. Read as outages in progress, their ends left every ground
