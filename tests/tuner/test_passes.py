@@ -134,6 +134,14 @@ def test_pass_for_the_own_sample_alone_must_prevent_all_its_misses(tmp_path, end
     summary = plan_inline(scenario, tmp_path, candidates, max_release_count=0).summary
     assert summary.own_missed_count > 1 and len(summary.request) == request_count
     assert not any(sample.cost for sample in summary.get_option("as-planned").samples)
+    assert ("or ends all misses" in list_conclusions(summary)[0]) == (not request_count)
+
+
+def test_rare_misses_do_not_imply_that_candidates_were_tested(tmp_path):
+    scenario = build_rover_scenario(error_model={"lost": 0.15}, seed=OWN_SEED)
+    result = plan_inline(scenario, tmp_path, USEFUL, seed_count=12, max_release_count=0)
+    assert result.replay_count == 13 and not result.summary.meets_deadlines
+    assert "tested only for simultaneous misses" in list_conclusions(result.summary)[0]
 
 
 def test_ended_budget_is_stated(tmp_path):

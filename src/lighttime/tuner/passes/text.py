@@ -6,6 +6,7 @@ from lighttime.analysis.formatting import format_seconds
 from lighttime.analysis.report.page import Metric, Page, Section
 from lighttime.analysis.text_table import TextTable, escape_controls
 from lighttime.plan.units import format_count
+from lighttime.tuner.passes.request import MIN_RELATED_COUNT
 from lighttime.tuner.passes.result import (
     BASELINE_NAME,
     COMBINED_NAME,
@@ -64,8 +65,17 @@ def describe_request(summary: PassesSummary) -> str:
             verdict = "The plan misses deadlines, and there is no candidate to request"
         elif not summary.is_finished:
             verdict = "The plan misses deadlines, and no request was found within the budget"
+        elif summary.is_random and not own_count:
+            count = min(MIN_RELATED_COUNT, len(summary.options[0].samples))
+            verdict = (
+                "The plan misses deadlines in some samples, and no request was found; candidates "
+                "are tested only for simultaneous misses in at least "
+                + format_count(count, "sample")
+            )
         else:
             verdict = "The plan misses deadlines, and no tested set of candidates measurably helps"
+            if summary.is_random:  # a set that only reduces the own sample's misses is dropped
+                verdict += " in further samples, or ends all misses of the scenario's own"
         own = f" The scenario's own sample misses {own_count:,}." * summary.is_random
         return f"{verdict}. As planned: {baseline}.{own}"
     text = f"Request {_count_passes(len(summary.request))}, {_sum_durations(summary.request)}"
