@@ -43,6 +43,19 @@ def _sum_at_ends(sources: IntArray, targets: IntArray, values: FloatArray, size:
     return totals.astype(np.float64)
 
 
+def _get_hop_loads(run_config: RunConfig) -> IntArray:
+    """Return the rows (senders, receivers, bundle counts, sizes)."""
+    return run_config.routing_tables.get("hop_load", np.zeros((4, 0), np.int64))
+
+
+def is_among_busiest(run_config: RunConfig, node: int, count: int) -> bool:
+    """Return whether at most `count` nodes are forecast to move as many bundles as `node`."""
+    senders, receivers, bundle_counts, _ = _get_hop_loads(run_config)
+    node_count = len(run_config.plan.nodes)
+    totals = _sum_at_ends(senders, receivers, bundle_counts.astype(np.float64), node_count)
+    return bool((totals >= totals[node]).sum() <= count)
+
+
 def pack_loads(loads: FloatArray, shares: FloatArray) -> IntArray:
     """Assign `loads`, largest first, to the index whose total is then least per `shares`."""
     indexes = np.zeros(len(loads), dtype=np.int64)
@@ -58,8 +71,7 @@ class LoadForecast:
         plan = self.plan = run_config.plan
         settings = run_config.settings
         node_count = len(plan.nodes)
-        hops = run_config.routing_tables.get("hop_load", np.zeros((4, 0), np.int64))
-        self._senders, self._receivers, bundle_counts, sizes = hops
+        self._senders, self._receivers, bundle_counts, sizes = _get_hop_loads(run_config)
         self._processing_delay = settings.processing_delay
         self._traffic_end = min(plan.end, max((flow.end for flow in plan.flows), default=0))
         self._min_seconds = plan.end / SECOND / (run_config.speed or np.inf)

@@ -27,6 +27,7 @@ from lighttime.emulator.context import (
     NodeContext,
 )
 from lighttime.emulator.descriptors import PEAK_DESCRIPTOR_FACTOR, count_required_descriptors
+from lighttime.emulator.load_forecast import is_among_busiest
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
@@ -48,6 +49,10 @@ from lighttime.transport.event_loop import EventLoop
 
 # From this many nodes on, memory matters more than the page faults of large buffers.
 _MIN_LARGE_NODE_COUNT: Final = 100
+_MAX_FREED_SIZE: Final = 512 << 10
+# The busiest nodes reuse their commit buffers, for about 1 MB each (journal/node-pauses.md).
+_BUSY_NODE_COUNT: Final = 128
+_MAX_BUSY_FREED_SIZE: Final = 4 << 20
 _THREAD_POLL_SECONDS: Final = 0.001
 # A count instead of a deadline, which would expire while the process is paused.
 _MAX_THREAD_POLL_COUNT: Final = 10_000
@@ -247,7 +252,8 @@ def run_node(context: NodeContext) -> None:
     if context.run_config.payload_mode == "real":
         retain_freed_memory()
     elif len(context.routes) >= _MIN_LARGE_NODE_COUNT:
-        limit_freed_memory()
+        is_busy = is_among_busiest(context.run_config, context.node, _BUSY_NODE_COUNT)
+        limit_freed_memory(_MAX_BUSY_FREED_SIZE if is_busy else _MAX_FREED_SIZE)
     checkpoints = NodeCheckpoints(context)
     sync = _create_synchronizer(context, checkpoints)
     if context.run_config.speed is not None:

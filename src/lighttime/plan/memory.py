@@ -47,10 +47,10 @@ def retain_freed_memory() -> None:
     _set_malloc_options({_M_TRIM_THRESHOLD: 16 << 20, _M_MMAP_THRESHOLD: 8 << 20})
 
 
-def limit_freed_memory() -> None:
-    """Make malloc unmap large buffers. By default, each thread's arena keeps its peak size."""
+def limit_freed_memory(max_size: int) -> None:
+    """Make malloc unmap buffers from `max_size` on. By default, each arena keeps its peak size."""
     _set_malloc_options(
-        {_M_ARENA_MAX: 1, _M_TOP_PAD: 0, _M_TRIM_THRESHOLD: 512 << 10, _M_MMAP_THRESHOLD: 512 << 10}
+        {_M_ARENA_MAX: 1, _M_TOP_PAD: 0, _M_TRIM_THRESHOLD: max_size, _M_MMAP_THRESHOLD: max_size}
     )
 
 

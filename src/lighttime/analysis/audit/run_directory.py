@@ -205,14 +205,19 @@ def _complete_audit(run_directory: Path) -> Summary | None:
     except (OSError, ValueError, ZstdError):
         return None
     nodes = sorted(node for file in local_stage.files for node in file.result.digests)
-    if nodes != all_nodes or describe_ledger_damage(run_directory, nodes):
+    if nodes != all_nodes:
         return None
     for group in get_args(TableGroup):  # the output of an interrupted audit
         for path in directory.glob(f"*.{group}"):
             path.unlink()
     try:
-        with _create_pool(sum(map(_measure_file, directory.iterdir()))) as pool:
-            return _join_evidence(pool, run_directory, directory, local_stage)
+        with (
+            _create_pool(sum(map(_measure_file, directory.iterdir()))) as pool,
+            ThreadPoolExecutor(1) as executor,
+        ):
+            damage = executor.submit(describe_ledger_damage, run_directory, nodes)
+            summary = _join_evidence(pool, run_directory, directory, local_stage)
+            return None if damage.result() else summary
     except StoreError:
         return None
 

@@ -41,6 +41,7 @@ _MAX_RING_LENGTH_PER_NODE: Final = (256 << 10) // _ELEMENT_SIZE
 _TABLES_PER_TARGET: Final = 4  # that the ring holds, at twice their least entry count
 _LABELS_PER_ENTRY: Final = 6
 _MIN_LABEL_COUNT: Final = 1024
+_MIN_MAPPED_LENGTH: Final = 1 << 15  # malloc reuses a shorter workspace without page faults
 _KEYS_PER_TARGET: Final = 64  # directory entries, for nodes that are at different plan times
 _PHASE_COUNT: Final = 89
 _PHASE_STEP: Final = 55
@@ -217,7 +218,9 @@ class CostTables:
     def _get_workspace(self, length: int) -> IntArray:
         if length <= len(self._workspace):
             return self._workspace[:length]
-        workspace = _map_array(length)
+        workspace = (
+            np.empty(length, np.int64) if length < _MIN_MAPPED_LENGTH else _map_array(length)
+        )
         if self.keeps_workspace:
             self._workspace = workspace
         return workspace
