@@ -13,7 +13,7 @@ from lighttime.cluster.placement.layout import HostEntry, Layout, relocate_nodes
 from lighttime.cluster.placement.mirrors import place_mirrored_nodes
 from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.remote.hosts_file import HostsFile
-from lighttime.emulator.load_forecast import LoadForecast, compute_link_coupling
+from lighttime.emulator.load_forecast import LoadForecast, compute_link_coupling, is_among_busiest
 from lighttime.plan.constants import SECOND, UNLIMITED
 from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
@@ -141,3 +141,12 @@ def test_spare_hosts_mirror_only_the_host_of_a_heavy_group(host_count, reserved_
     assert all(host != mirror for host, mirror in zip(hosts, mirrors, strict=True))
     assert (hosts[0] in mirrors) == (host_count == 2)
     assert len(set(mirrors[:5]) - set(hosts) - set(mirrors[5:])) == reserved_count
+
+
+def test_a_relay_is_busier_than_its_sources_and_ties_are_excluded():
+    contacts = [row for name in "abc" for row in make_bidirectional_contacts(name, "relay", 0, 999)]
+    flows = [make_flow(name, "c", count=10, interval=10) for name in "ab"]
+    run_config = make_run_config(contacts, flows)
+    nodes = list(enumerate(run_config.plan.nodes))
+    names = [node.name for index, node in nodes if is_among_busiest(run_config, index, 3)]
+    assert sorted(names) == ["c", "relay"]

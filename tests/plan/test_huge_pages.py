@@ -49,6 +49,22 @@ print(huge_size, get_megabytes("AnonHugePages"), get_megabytes("Rss") - resident
 assert values == list(range(2_000_000)) and sparse[:: 1 << 20] == bytes(range(256))
 """
 
+SHARING_SCRIPT = """
+import os, pathlib, re
+from lighttime.plan.huge_pages import collapse_shared_memory, map_shared_memory
+memory = map_shared_memory((8 << 20) - 1)
+memory[5] = 1
+if not os.fork():
+    memory[6] = 2
+    collapse_shared_memory(memory)
+    memory[-1] = 3
+    os._exit(0)
+os.wait()
+assert bytes(memory) == bytes([0, 0, 0, 0, 0, 1, 2]).ljust((8 << 20) - 1, bytes(1)) + bytes([3])
+rollup = pathlib.Path("/proc/self/smaps_rollup").read_text()
+print(int(re.search("ShmemPmdMapped: +([0-9]+)", rollup)[1]) >> 10)
+"""
+
 
 def run_script(script, variable_value):
     """Return the integers that `script` prints in a new interpreter."""
@@ -70,9 +86,19 @@ def test_remapping_preserves_the_code_and_can_be_disabled():
         assert run_script(REMAP_SCRIPT, "1")[1] == 0
 
 
-def test_collapse_covers_the_heap_and_skips_sparse_mappings():
+def can_collapse_pages():
     kernel_version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
-    if not get_huge_page_size() or kernel_version < (6, 1):
+    return get_huge_page_size() and kernel_version >= (6, 1)
+
+
+def test_collapse_of_shared_memory_keeps_its_content_and_serves_other_processes():
+    run_script(SHARING_SCRIPT, "0")
+    (huge_megabytes,) = run_script(SHARING_SCRIPT, "1")
+    assert huge_megabytes or not can_collapse_pages()
+
+
+def test_collapse_covers_the_heap_and_skips_sparse_mappings():
+    if not can_collapse_pages():
         pytest.skip("the kernel cannot collapse huge pages")
     _, huge_megabytes, added_megabytes = run_script(COLLAPSE_SCRIPT, "1")
     assert huge_megabytes > 50
