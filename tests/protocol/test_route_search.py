@@ -147,7 +147,7 @@ def search_with_small_workspace(plan, ready_times=None):
         cost_tables = CostTables(add_cost_tables(tables, 1, 999 * SECOND, [0]), SECOND)
         table, _ = cost_tables.get_table(2, 1, 0)
     inputs = (*map(graph.view_read_only, arrays), table)
-    workspaces = np.empty((8, WORKSPACE_WIDTH), np.int64), np.empty(100, np.int64)
+    workspaces = np.empty((8, WORKSPACE_WIDTH), np.int64), np.full(100, -1)
     return search_route(*inputs, *workspaces, 0, 2, 0, NEVER, 0, 0, ALL_LINK_TYPES, SECOND, 1)
 
 

@@ -239,6 +239,7 @@ class ImportSession(ReceivedData):
         if not self.is_delivered:
             self._deliver_intact()
             self._end_reservation()
+        self._block = None  # the owner may keep the session, and a late checkpoint has the block
 
     def reopen(self) -> None:
         """Prepare a closed session, whose block was delivered, to answer a repeated checkpoint."""

@@ -159,6 +159,13 @@ def _find_first_arrival(
 
 
 @compile_borrowing_kernel
+def _clear_node_labels(node_labels: IntArray, labels: IntArray, label_count: int) -> None:
+    """Most searches visit few nodes, and the elements of the others are in no cache."""
+    for node in labels[:label_count, _NODE]:
+        node_labels[2 * node] = node_labels[2 * node + 1] = -1
+
+
+@compile_borrowing_kernel
 def search_route(
     windows: IntArray,
     links: IntArray,
@@ -169,7 +176,7 @@ def search_route(
     ready_times: IntArray,
     cost_table: IntArray,
     labels: IntArray,
-    node_labels: IntArray,
+    scratch: IntArray,
     source: int,
     destination: int,
     start_time: int,
@@ -190,8 +197,9 @@ def search_route(
     region, or on no entry of the destination's.
 
     The rows of `ready_times` are (key, earliest departure), by ascending key; `search.py` defines
-    the keys. A non-empty `forecast` limits the route to spare volume and storage. `node_labels`
-    has two elements per node, and receives the route's windows.
+    the keys. A non-empty `forecast` limits the route to spare volume and storage. `scratch`
+    has three elements per node. Its first third receives the route's windows, and the rest is -1
+    before and after the search.
     """
     is_restricted = len(ready_times) > 0
     has_forecast = forecast.shape[1] > 0
@@ -216,8 +224,7 @@ def search_route(
                 exit_cost = min(exit_cost, cost)
             min_exit_cost = max(min_cost, exit_cost + hop_cost)
     # Element 2 * node is the node's last settled label, and the next one its cheapest label.
-    for index in range(len(node_labels)):
-        node_labels[index] = -1
+    node_labels = scratch[nodes.shape[1] :]
     for column in range(HEAP + 1):
         labels[0, column] = -1 if _INBOUND <= column < HEAP else 0
     labels[0, _NEGATED_TERMINATION] = -NEVER
@@ -234,9 +241,10 @@ def search_route(
             while ancestor:
                 hop_count, ancestor = hop_count + 1, labels[ancestor, _PARENT]
             for index in range(hop_count - 1, -1, -1):
-                node_labels[index], label = labels[label, _INBOUND], labels[label, _PARENT]
+                scratch[index], label = labels[label, _INBOUND], labels[label, _PARENT]
                 for field in (START, END, DELAY, FIRST_ROW):  # which the caller reads next
-                    prefetch_item(windows, field * windows.shape[1] + node_labels[index])
+                    prefetch_item(windows, field * windows.shape[1] + scratch[index])
+            _clear_node_labels(node_labels, labels, label_count)
             return time, hop_count
         first_row, end_row = nodes[OUTBOUND_OFFSET, node], nodes[OUTBOUND_OFFSET, node + 1]
         cursor, open_row = labels[label, _CURSOR], -1
@@ -346,6 +354,7 @@ def search_route(
             if _is_dominated(labels, cheapest, arrival - 1, next_penalty):
                 continue
             if label_count == len(labels):
+                _clear_node_labels(node_labels, labels, label_count)
                 return 0, WORKSPACE_FULL
             if receiver == destination:
                 goal = cost
@@ -370,4 +379,5 @@ def search_route(
             push_label(labels, heap_size, child)
             label_count += 1
             heap_size += 1
+    _clear_node_labels(node_labels, labels, label_count)
     return NEVER, 0

@@ -2,6 +2,7 @@
 
 from typing import Any, Final
 
+import numpy as np
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
@@ -32,7 +33,7 @@ def find_first_above(table: IntArray, low: int, high: int, value: int) -> int:
     """Return the first row of `low:high` whose sorted column 0 exceeds `value`, or `high`."""
     while low < high:
         middle = (low + high) >> 1
-        if table[middle, 0] > value:
+        if table[np.uint64(middle), 0] > value:
             high = middle
         else:
             low = middle + 1
@@ -40,36 +41,43 @@ def find_first_above(table: IntArray, low: int, high: int, value: int) -> int:
 
 
 @compile_borrowing_kernel
+def _read_label(labels: IntArray, row: int, column: int) -> int:
+    """An unsigned index needs no wraparound check, and a constant width no multiplication."""
+    return labels.flat[np.uint64(row * WORKSPACE_WIDTH + column)]  # type: ignore[return-value]
+
+
+@compile_borrowing_kernel
 def is_before(labels: IntArray, first: int, second: int) -> bool:
-    column = 0
-    while column < _ORDER_COLUMN_COUNT - 1 and labels[first, column] == labels[second, column]:
-        column += 1
-    return bool(labels[first, column] < labels[second, column])
+    for column in range(_ORDER_COLUMN_COUNT):
+        values = _read_label(labels, first, column), _read_label(labels, second, column)
+        if values[0] != values[1]:
+            return values[0] < values[1]
+    return False
 
 
 @compile_borrowing_kernel
 def push_label(labels: IntArray, heap_size: int, label: int) -> None:
     """Add `label` to a heap that has `heap_size` entries before the call."""
     index = heap_size
-    while index and is_before(labels, label, labels[(index - 1) >> 1, HEAP]):
-        labels[index, HEAP] = labels[(index - 1) >> 1, HEAP]
+    while index and is_before(labels, label, _read_label(labels, (index - 1) >> 1, HEAP)):
+        labels[np.uint64(index), HEAP] = _read_label(labels, (index - 1) >> 1, HEAP)
         index = (index - 1) >> 1
-    labels[index, HEAP] = label
+    labels[np.uint64(index), HEAP] = label
 
 
 @compile_borrowing_kernel
 def pop_label(labels: IntArray, heap_size: int) -> int:
     """Remove the first label of a heap that has `heap_size` entries after the call."""
-    first: int = labels[0, HEAP]
-    last = labels[heap_size, HEAP]
+    first, last = _read_label(labels, 0, HEAP), _read_label(labels, heap_size, HEAP)
     index, child = 0, 1
     while child < heap_size:
-        child += is_before(labels, labels[child + 1, HEAP], labels[child, HEAP])
-        if not is_before(labels, labels[child, HEAP], last):
+        left, right = _read_label(labels, child, HEAP), _read_label(labels, child + 1, HEAP)
+        child += is_before(labels, right, left)
+        if not is_before(labels, _read_label(labels, child, HEAP), last):
             break
-        labels[index, HEAP] = labels[child, HEAP]
+        labels[np.uint64(index), HEAP] = _read_label(labels, child, HEAP)
         index, child = child, 2 * child + 1
-    labels[index, HEAP] = last
+    labels[np.uint64(index), HEAP] = last
     return first
 
 

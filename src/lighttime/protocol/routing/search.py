@@ -69,9 +69,9 @@ class SearchTables:
         self.nodes = view_read_only(tables["nodes"])
         self.outbound = view_read_only(tables["outbound"])
         self.inbound = view_read_only(tables["inbound"])
-        self.node_labels = np.empty(2 * self.nodes.shape[1], dtype=np.int64)
+        self.scratch = np.full(3 * self.nodes.shape[1], -1, dtype=np.int64)
         # Their items are read without a call into NumPy.
-        self.route_windows = self.node_labels.data
+        self.route_windows = self.scratch.data
         self.starts = self.windows[graph.START].data
         self.ends = self.windows[graph.END].data
         self.rates = self.windows[graph.RATE].data
@@ -153,7 +153,7 @@ class RouteSearch:
                 restrictions,
                 table,
                 workspace,
-                shared.node_labels,
+                shared.scratch,
                 source,
                 destination,
                 time,
