@@ -8,7 +8,7 @@ from mypy_extensions import i64, mypyc_attr
 
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.horizon import LinkHorizon
-from lighttime.emulator.loss import create_link_loss
+from lighttime.emulator.loss import create_link_loss, find_lost_ranges
 from lighttime.emulator.overtaking import OvertakingTracker
 from lighttime.plan.constants import NEVER
 from lighttime.plan.cursor import ContactCursor
@@ -184,11 +184,11 @@ class Channel(Radio):
                 if not is_carried:
                     index = end_index
                     continue
-            lost = self._loss.find_lost_segments(actual, burst, index, end_index)
-            if not lost:
+            lost = find_lost_ranges(self._loss, actual, burst, index, end_index)
+            if not len(lost):
                 self._add_frames(burst, _PlannedFrame(index, end_index, NO_RANGES, actual.delay))
             else:
-                segments = subtract_ranges(index, end_index, vec[i64](lost))
+                segments = subtract_ranges(index, end_index, lost)
                 if survivors := _plan_frame(segments, actual.delay):
                     self._add_frames(burst, survivors)
             index = end_index

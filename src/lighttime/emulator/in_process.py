@@ -7,7 +7,7 @@ from lighttime.emulator.driver import ChildUsage, NodeCounters
 from lighttime.emulator.frame import Frame, carries_signal
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_snapshots import NodeFiles
-from lighttime.ledger.schema import FAILED_PROCESS
+from lighttime.ledger.schema import ALL_KINDS, FAILED_PROCESS
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.plan.huge_pages import HeapCollapser
@@ -44,6 +44,7 @@ class LocalDriver:
         files: NodeFiles | None,
     ) -> None:
         self._run_config = run_config
+        self._kind_mask = ALL_KINDS
         self._files = files
         self.now: int = files.snapshot.time if files else 0
         self.event_count = 0
@@ -67,6 +68,12 @@ class LocalDriver:
         is_large = len(run_config.plan.nodes) >= _MIN_HUGE_HEAP_NODE_COUNT
         self._heap_check_count = 0 if is_large else UNLIMITED
 
+    def select_record_kinds(self, kind_mask: int) -> None:
+        """Set `LedgerWriter.kind_mask` of all nodes. No snapshot may be saved after that."""
+        self._kind_mask = kind_mask
+        for node in self.nodes:
+            node.context.ledger.kind_mask = kind_mask
+
     def take_ledger_rows(self) -> list[bytes]:
         return [store.take_ledger_rows() for store in self.stores]
 
@@ -86,6 +93,7 @@ class LocalDriver:
 
     def save_nodes(self, directory: Path) -> list[bytes]:
         assert self._files and self._run_config is self._files.run_config
+        assert self._kind_mask == ALL_KINDS
         rows = self.take_ledger_rows()
         for node, store in zip(self.nodes, self.stores, strict=True):
             self._files.write_node(node, store, self._frame_count, directory)
@@ -105,6 +113,7 @@ class LocalDriver:
         if node.has_crashed:
             self.stores[position].close()
             node = self.nodes[position] = node.create_successor(self.stores[position])
+            node.context.ledger.kind_mask = self._kind_mask
         return node.get_next_time()
 
     def _collapse_heap_if_due(self) -> None:

@@ -4,6 +4,7 @@ import math
 from typing import Any, Final
 
 from librt.strings import BytesWriter, read_i64_be, write_i64_le
+from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
@@ -12,13 +13,13 @@ from lighttime.plan.cursor import ContactCursor, compute_airtime
 from lighttime.plan.plugins import LOSS_MODELS
 from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
+from lighttime.protocol.range_vectors import NO_RANGES, append_range, create_range
 from lighttime.protocol.ranges import add_range
 from lighttime.scenario.run_config import RunConfig
 
 MAX_CELL_LENGTH: Final = DAY
 _MAX_EVENT_LENGTH: Final = 3650 * DAY  # no plan is longer
 _DRAW_MASK: Final = (1 << 52) - 1
-_NO_SEGMENTS: Final[list[int]] = []
 _compute_digest: Final = xxh3_64_digest
 
 
@@ -52,6 +53,7 @@ class PoissonLoss(LossModel):
         super().__init__(seed, link)
         # As an `int`, compiled code would box it for each draw.
         self._key: Any = xxh3_64_intdigest(f"{seed}/{link}".encode()) >> 4
+        self._message = BytesWriter()
         self._row = -1
         self._mean_gap = 1.0
         self._cell_length = 1
@@ -63,17 +65,23 @@ class PoissonLoss(LossModel):
     def find_lost_segments(
         self, contact: ContactCursor, burst: Burst, first: int, end: int
     ) -> list[int]:
+        return list(self.find_lost_ranges(contact, burst, first, end))
+
+    def find_lost_ranges(
+        self, contact: ContactCursor, burst: Burst, first: int, end: int
+    ) -> vec[i64]:
+        """Like `find_lost_segments`, without an object per bound."""
         if contact.loss <= 0.0:
-            return _NO_SEGMENTS
+            return NO_RANGES
         if contact.loss >= 1.0:
-            return [first, end]
+            return create_range(first, end)
         if contact.row != self._row:
             self._configure(contact)
         start_time = burst.get_start_time(first) - self._event_length
         end_time = burst.get_start_time(end)
         if self._clear_start <= start_time and end_time <= self._clear_end:
-            return _NO_SEGMENTS
-        lost = _NO_SEGMENTS
+            return NO_RANGES
+        lost = vec[i64]()
         cell_start = start_time - start_time % self._cell_length
         while cell_start < end_time:
             cell_end = cell_start + self._cell_length
@@ -81,19 +89,21 @@ class PoissonLoss(LossModel):
             time = cell_start + self._draw_gap(cell_start, draw)
             while time < min(cell_end, end_time):
                 if time >= start_time:
-                    last = burst.find_segment(time + self._event_length)
-                    lost = lost or []
-                    add_range(lost, burst.find_segment(time), last + 1)
+                    index = last = burst.find_segment(time)
+                    if self._event_length:
+                        last = burst.find_segment(time + self._event_length)
+                    lost = append_range(lost, index, last + 1)
                 draw += 1
                 time += self._draw_gap(cell_start, draw)
-            self._clear_start = end_time if lost else start_time
+            self._clear_start = end_time if len(lost) else start_time
             self._clear_end = min(time, cell_end)
             cell_start = cell_end
         return lost
 
     def _draw_gap(self, cell_start: i64, draw: i64) -> int:
         """Return the time before loss event number `draw` of a cell."""
-        message = BytesWriter()
+        message = self._message
+        message.truncate(0)
         write_i64_le(message, cell_start)
         write_i64_le(message, draw)
         bits = read_i64_be(_compute_digest(message.getvalue(), self._key), 0) >> 12 & _DRAW_MASK
@@ -132,6 +142,15 @@ class BranchLoss(LossModel):
         for index in range(0, len(later), 2):
             add_range(lost, later[index], later[index + 1])
         return lost
+
+
+def find_lost_ranges(
+    model: LossModel, contact: ContactCursor, burst: Burst, first: int, end: int
+) -> vec[i64]:
+    """Return `model.find_lost_segments` as a vector."""
+    if type(model) is PoissonLoss:
+        return model.find_lost_ranges(contact, burst, first, end)
+    return vec[i64](model.find_lost_segments(contact, burst, first, end))
 
 
 def create_link_loss(run_config: RunConfig, link: int) -> LossModel:

@@ -15,6 +15,7 @@ from typing import Final
 
 ROW_WIDTH: Final = 12
 ROW_BYTES: Final = 8 * ROW_WIDTH
+ALL_KINDS: Final = -1  # a mask with bit `kind` set for every kind
 
 # `stream >> STREAM_KIND_SHIFT` is the stream kind. A flow's stream is its index in the plan; other
 # streams are `kind << STREAM_KIND_SHIFT | source << STREAM_NODE_BITS | destination`.

@@ -1,9 +1,11 @@
 """In-memory buffer of a node's event records."""
 
 from librt.strings import BytesWriter, write_i64_le
+from mypy_extensions import i64
 
 from lighttime.ledger.schema import (
     ACCEPT,
+    ALL_KINDS,
     CANCEL,
     COMMIT,
     CORRUPT,
@@ -40,7 +42,11 @@ class LedgerWriter:
     def __init__(self) -> None:
         self.row_count = 0
         self.miss_count = 0  # records of a refusal for storage, or of an unforwarded copy's expiry
+        self.kind_mask: i64 = ALL_KINDS  # bit `kind` is set for the records that are kept
         self._buffer = BytesWriter()  # compiled code writes to it without boxing integers
+
+    def keeps_kind(self, kind: i64) -> bool:
+        return self.kind_mask >> kind & 1 != 0
 
     def append(
         self,
@@ -58,6 +64,10 @@ class LedgerWriter:
         f9: int = 0,
     ) -> None:
         """Append a record; `f0` to `f9` are the fields in `schema.FIELDS[kind]`."""
+        if (kind == EXPIRE and f9) or (kind == REFUSE and f8 == REFUSED_STORAGE):
+            self.miss_count += 1
+        if not self.keeps_kind(kind):
+            return
         buffer = self._buffer
         write_i64_le(buffer, time)
         write_i64_le(buffer, kind)
@@ -72,8 +82,6 @@ class LedgerWriter:
         write_i64_le(buffer, f8)
         write_i64_le(buffer, f9)
         self.row_count += 1
-        if (kind == EXPIRE and f9) or (kind == REFUSE and f8 == REFUSED_STORAGE):
-            self.miss_count += 1
 
     def append_rows(self, packed_rows: bytes) -> None:
         self._buffer.write(packed_rows)

@@ -14,6 +14,7 @@ _BYTE_TIME: Final = 8 * SECOND  # at 1 bit/s
 # with `_BYTE_TIME` fits an `i64`.
 _MAX_NATIVE_FACTOR: Final = 1 << 30
 _RECENT_CONTACT_COUNT: Final = 8
+_NEAR_CONTACT_COUNT: Final = 16
 
 
 def compute_airtime(size: int, rate: int) -> int:
@@ -98,6 +99,7 @@ class ContactCursor(Contact):
         self._end_row = int(table.offsets[link + 1])
         self._window_row = -1
         self._window_end_row = -1
+        self._cached_window_end = 0  # of the rows `_window_row:_window_end_row`
         self.row = self._first_row
         # On a long-delay link, callers alternate between times that are light times apart.
         self._recent: list[Contact] | None = None
@@ -122,36 +124,44 @@ class ContactCursor(Contact):
                     return
         self._read_contact(time)
         if self.delay > MAX_SHORT_DELAY:
-            contact = Contact()
+            recent = self._recent = self._recent or []
+            contact = recent.pop() if len(recent) == _RECENT_CONTACT_COUNT else Contact()
             contact.copy_fields(self)
-            self._recent = [contact, *(self._recent or [])][:_RECENT_CONTACT_COUNT]
+            recent.insert(0, contact)
 
     def _read_contact(self, time: int) -> None:
         columns = self.columns
         ends = columns.ends
         row = self.row + 1
-        if 0 < self.end <= time and row < self._end_row and time < ends[row]:
+        key: Any = row  # compiled code boxes it only once
+        end: int = ends[key] if 0 < self.end <= time and row < self._end_row else -1
+        if time < end:
             self.previous_end = self.end
         else:
-            row = bisect_right(ends, time, self._first_row, self._end_row)
+            first_row, end_row = self._first_row, self._end_row
+            if end >= 0:  # the contact is usually near, and distant rows are in no cache
+                first_row, near_row = row + 1, row + _NEAR_CONTACT_COUNT
+                end_row = near_row if near_row < end_row and time < ends[near_row] else end_row
+            row = key = bisect_right(ends, time, first_row, end_row)
             self.previous_end = ends[row - 1] if row > self._first_row else 0
-        self.row = row
-        if row == self._end_row:
-            self.start = self.end = self.window_end = NEVER
-            return
-        self.start = columns.starts[row]
-        self.end = ends[row]
-        self.rate = columns.rates[row]
-        self.delay = columns.delays[row]
-        self.loss = columns.losses[row]
-        self.burst = columns.bursts[row]
+            if row == self._end_row:
+                self.row = row
+                self.start = self.end = self.window_end = NEVER
+                return
+            end = ends[key]
+        self.row, self.end = row, end
+        self.start = columns.starts[key]
+        self.rate = columns.rates[key]
+        self.delay = columns.delays[key]
+        self.loss = columns.losses[key]
+        self.burst = columns.bursts[key]
         if not self._window_row <= row < self._window_end_row:
             row += 1
-            while row < self._end_row and columns.starts[row] == ends[row - 1]:
+            while row < self._end_row and columns.starts[row] == end:
                 row = self._window_end_row if row == self._window_row else row + 1
-            self._window_row = self.row
-            self._window_end_row = row
-        self.window_end = ends[self._window_end_row - 1]
+                end = ends[row - 1]
+            self._window_row, self._window_end_row, self._cached_window_end = self.row, row, end
+        self.window_end = self._cached_window_end
 
 
 def find_next_window(cursors: list[ContactCursor], time: int) -> tuple[int, int]:

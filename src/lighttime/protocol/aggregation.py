@@ -183,7 +183,7 @@ class Aggregator:
         # An outage postpones the whole open block to a later pass.
         delay = min(delay, (schedule.window_end - context.now) // GROWN_BLOCKS_PER_PASS)
         size = compute_volume(min(delay, MAX_LOOKAHEAD), schedule.rate)
-        round_trip = 2 * schedule.delay + self._processing_round_trip
+        round_trip = schedule.delay + schedule.delay + self._processing_round_trip
         if schedule.loss and round_trip <= MAX_REPAIR_WAIT:
             # Intact bundles wait for a prompt repair, which may now take one more round.
             twice_lost_count = size / REFERENCE_SEGMENT_SIZE * schedule.loss * schedule.loss

@@ -49,6 +49,20 @@ class _Chunk:
                 high = middle
         return low
 
+    def find_offset(self, offset: int) -> tuple[BundleRange, int]:
+        """Like `RangeQueue.find_offset`, for an `offset` below `size`. Scan from the nearer end."""
+        ranges, index = self.ranges, 0
+        if offset <= self.size // 2:
+            while offset >= (size := ranges[index].get_size()):
+                offset -= size
+                index += 1
+        else:
+            offset -= self.size
+            while offset < 0:
+                index -= 1
+                offset += ranges[index].get_size()
+        return ranges[index], offset
+
     def count_below(self, key: int) -> int:
         ranges = self.ranges
         low, high = 0, len(ranges)
@@ -133,10 +147,7 @@ class RangeQueue(RangeOwner):
         """Return the range with byte `offset` of the queue, and that byte's offset in it."""
         for chunk in self._chunks:
             if offset < chunk.size:
-                for bundle_range in chunk.ranges:
-                    if offset < bundle_range.get_size():
-                        return bundle_range, offset
-                    offset -= bundle_range.get_size()
+                return chunk.find_offset(offset)
             offset -= chunk.size
         raise IndexError(f"offset {offset + self.size} is outside a queue of {self.size} bytes")
 

@@ -29,9 +29,11 @@ def unite_ranges(first: vec[i64], second: vec[i64]) -> vec[i64]:
     """Return the union. Only the ranges of `first` within the extent of `second` are visited."""
     if not len(first) or not len(second):
         return first if len(first) else second
-    index = _count_bounds(first, second[0] - 1) & ~1
-    end = _count_bounds(first, second[-1]) + 1 & ~1
-    united = vecs.extend(vec[i64](capacity=len(first) + len(second)), first[:index])
+    index = count_bounds(first, second[0] - 1) & ~1
+    end = count_bounds(first, second[-1]) + 1 & ~1
+    united = vec[i64](capacity=len(first) + len(second))
+    if index:
+        united = vecs.extend(united, first[:index])
     second_index: i64 = 0
     while index < end or second_index < len(second):
         if second_index == len(second) or (index < end and first[index] < second[second_index]):
@@ -40,7 +42,8 @@ def unite_ranges(first: vec[i64], second: vec[i64]) -> vec[i64]:
         else:
             united = append_range(united, second[second_index], second[second_index + 1])
             second_index += 2
-    united = vecs.extend(united, first[end:])
+    if end < len(first):
+        united = vecs.extend(united, first[end:])
     return united if 2 * len(united) > len(first) else united[:]  # the slice frees the capacity
 
 
@@ -49,7 +52,7 @@ def count_common(first: vec[i64], second: vec[i64]) -> int:
     if not len(first) or not len(second):
         return 0
     total: i64 = 0
-    index = _count_bounds(first, second[0]) & ~1
+    index = count_bounds(first, second[0]) & ~1
     second_index: i64 = 0
     while index < len(first) and second_index < len(second):
         end = min(first[index + 1], second[second_index + 1])
@@ -85,7 +88,7 @@ def count_members(bounds: vec[i64]) -> int:
     return total
 
 
-def _count_bounds(bounds: vec[i64], limit: i64) -> i64:
+def count_bounds(bounds: vec[i64], limit: i64) -> i64:
     """Return how many of `bounds` are at most `limit`."""
     low: i64 = 0
     high = len(bounds)
@@ -99,9 +102,10 @@ def _count_bounds(bounds: vec[i64], limit: i64) -> i64:
 
 
 def _select_parts(bounds: vec[i64], start: i64, end: i64, parity: i64) -> vec[i64]:
-    left, right = _count_bounds(bounds, start), _count_bounds(bounds, end - 1)
+    left, right = count_bounds(bounds, start), count_bounds(bounds, end - 1)
     parts = vec[i64](capacity=right - left + 2)
     if left & 1 == parity:
         parts = vecs.append(parts, start)
-    parts = vecs.extend(parts, bounds[left:right])
+    for index in range(left, right):
+        parts = vecs.append(parts, bounds[index])
     return vecs.append(parts, end) if right & 1 == parity else parts

@@ -9,13 +9,14 @@ import msgspec
 
 from lighttime.emulator.driver import Driver, list_step_ends
 from lighttime.emulator.shards.driver import open_driver
+from lighttime.ledger.schema import ALL_KINDS
 from lighttime.plan.constants import NEVER, UNLIMITED
 from lighttime.plan.memory import get_resident_bytes
 from lighttime.plan.model import Plan
 from lighttime.replay.deliveries import Deliveries
 from lighttime.replay.first_misses import FirstMissMeter, find_interval_end
 from lighttime.replay.ledger_digest import LedgerDigest
-from lighttime.replay.meter import OutcomeMeter, stack_rows
+from lighttime.replay.meter import MEASURED_KINDS, OutcomeMeter, stack_rows
 from lighttime.replay.missed_traffic import PrefixOutcome
 from lighttime.replay.outcome import FirstMisses, Outcome
 from lighttime.replay.past import Cost, Past
@@ -70,6 +71,7 @@ def stream_replay(
     drain_interval: float,
     should_stop: Callable[[Driver], bool] = lambda _: False,
     past: Past | None = None,
+    kind_mask: int = ALL_KINDS,
 ) -> TrialResult:
     """Pass each node's new ledger rows to `add_rows` until the plan ends or a limit is reached.
 
@@ -82,7 +84,7 @@ def stream_replay(
     for ledgers in past.read_rows() if past else ():
         burst_count = add_rows(ledgers)
     past_cost, snapshot = (past.read_cost(), past.snapshot) if past else (Cost(), None)
-    with open_driver(run_config, limits.job_count, snapshot=snapshot) as driver:
+    with open_driver(run_config, limits.job_count, None, snapshot, kind_mask) as driver:
         drain_time, fork_time = time.monotonic(), driver.now
         start_time = drain_time - past_cost.seconds
         start_cpu_time = time.thread_time() - past_cost.cpu_seconds
@@ -133,7 +135,10 @@ def measure_replay(
             digest.add_rows(ledgers)
         return meter.add_rows(ledgers)
 
-    result = stream_replay(run_config, limits, add_rows, DRAIN_INTERVAL, report_progress, past)
+    kind_mask = ALL_KINDS if records_deliveries else sum(1 << kind for kind in MEASURED_KINDS)
+    result = stream_replay(
+        run_config, limits, add_rows, DRAIN_INTERVAL, report_progress, past, kind_mask
+    )
     if records_deliveries and result.plan_time >= run_config.plan.end:
         result = msgspec.structs.replace(result, digest=digest.format_digest())
     return _add_outcome(result, meter, run_config.plan)

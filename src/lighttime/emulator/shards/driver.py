@@ -27,6 +27,7 @@ from lighttime.emulator.shards.messages import (
     ShardRequest,
     select_main_tables,
 )
+from lighttime.ledger.schema import ALL_KINDS
 from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.scenario.run_config import RunConfig
 
@@ -75,6 +76,7 @@ class ShardedDriver:
         job_count: int,
         capture_directory: Path | None = None,
         snapshot: Snapshot | None = None,
+        kind_mask: int = ALL_KINDS,
     ) -> None:
         self.now = snapshot.time if snapshot else 0
         node_count = len(run_config.plan.nodes)
@@ -112,6 +114,7 @@ class ShardedDriver:
             capture_directory,
             descriptors,
             self._mailboxes,
+            kind_mask,
         )
         assert self._server.stdin
         with suppress(BrokenPipeError), self._server.stdin as pipe:
@@ -198,24 +201,29 @@ def open_driver(
     job_count: int = 1,
     capture_directory: Path | None = None,
     snapshot: Snapshot | None = None,
+    kind_mask: int = ALL_KINDS,
 ) -> Iterator[Driver]:
     """Start a replay on `job_count` cores. With 1, the nodes are in the calling process.
 
     The time of `snapshot` must not exceed `find_load_limit` for its input and `run_config`.
+    The ledgers may omit the records whose bit in `kind_mask` is 0.
     """
     with ExitStack() as resources:
         if min(job_count, len(run_config.plan.nodes)) > 1:
-            yield ShardedDriver(resources, run_config, job_count, capture_directory, snapshot)
+            yield ShardedDriver(
+                resources, run_config, job_count, capture_directory, snapshot, kind_mask
+            )
         else:
             resources.enter_context(use_replay_thresholds(len(run_config.plan.nodes)))
-            yield _create_simulation(run_config, capture_directory, snapshot)
+            yield _create_simulation(run_config, capture_directory, snapshot, kind_mask)
 
 
 def _create_simulation(
-    run_config: RunConfig, capture_directory: Path | None, snapshot: Snapshot | None
+    run_config: RunConfig, capture_directory: Path | None, snapshot: Snapshot | None, kind_mask: int
 ) -> Simulation:
     files = NodeFiles(snapshot) if snapshot else None
     simulation = Simulation(files.select_input(run_config) if files else run_config, None, files)
+    simulation.select_record_kinds(kind_mask)
     if capture_directory:
         capture_simulation(simulation, run_config, capture_directory)
     return simulation

@@ -24,6 +24,7 @@ class ShardRequest(NamedTuple):
     capture_directory: Path | None
     connection_descriptors: list[int]
     row_mailboxes: list[Mailbox]
+    kind_mask: int  # see `LedgerWriter`
 
 
 def select_main_tables(run_config: RunConfig, snapshot: Snapshot | None) -> RunConfig:

@@ -73,6 +73,7 @@ def _serve_shard(
     inherited_bytes = get_anonymous_bytes() if index else 0  # the first shard counts them
     try:
         shard = create_shard(index)
+        shard.select_record_kinds(request.kind_mask)
         if request.capture_directory:
             capture_simulation(shard, run_config, request.capture_directory)
         rows, reply_number = shard.take_ledger_rows(), 0

@@ -11,6 +11,7 @@ from mypy_extensions import i32, i64, mypyc_attr
 from lighttime.emulator.frame import Frame, PayloadPieces
 from lighttime.protocol.bp.block import Block, Entry, SignalBundle
 from lighttime.protocol.ltp.messages import REPORT, Batch, Segment
+from lighttime.protocol.range_vectors import NO_RANGES
 
 
 def write_frame(writer: BytesWriter, frame: Frame) -> None:
@@ -106,7 +107,9 @@ def _write_pieces(writer: BytesWriter, pieces: PayloadPieces) -> None:
 
 
 def _write_ranges(writer: BytesWriter, bounds: list[int]) -> None:
-    _write_vector(writer, vec[i64](bounds))
+    write_i32_le(writer, len(bounds))
+    for bound in bounds:
+        write_i64_le(writer, bound)
 
 
 def _write_vector(writer: BytesWriter, bounds: vec[i64]) -> None:
@@ -217,6 +220,8 @@ class FrameReader:
 
     def _read_vector(self) -> vec[i64]:
         count = self._read_i32()
+        if not count:
+            return NO_RANGES
         bounds = vec[i64](capacity=min(count, len(self._data)))
         for _ in range(count):
             bounds = vecs.append(bounds, self._read_i64())

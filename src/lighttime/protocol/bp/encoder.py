@@ -200,7 +200,9 @@ class BundleEncoder:
 
     def __init__(self, plan: Plan, node: int) -> None:
         self._plan = plan
+        self._nodes = plan.nodes
         self._node = node
+        self._number_size = _measure_integer(plan.nodes[node].number)
 
     def encode_bundle(
         self,
@@ -315,7 +317,9 @@ class BundleEncoder:
         return [2, [self._plan.nodes[node].number, service]]
 
     def _measure_endpoint(self, node: int, service: int) -> int:
-        return 3 + _measure_integer(self._plan.nodes[node].number) + _measure_integer(service)
+        is_own = node == self._node
+        size = self._number_size if is_own else _measure_integer(self._nodes[node].number)
+        return 3 + size + _measure_integer(service)
 
     def _make_timestamp(self, created: int, sequence: int) -> list[int]:
         time: int = max(self._plan.epoch_ms, MIN_EPOCH_MS) + created // MILLISECOND

@@ -302,6 +302,7 @@ class Holding(Timer):
             self.storage_class = SOURCE_CLASS
         self.link_mask = ALL_LINK_TYPES
         self.ranges: list[BundleRange] = []  # sorted and disjoint
+        self._found_index = 0  # the result of the latest search of `find_index`
         self.is_registered = False  # in `Custodian.holdings`
 
     def fire(self) -> None:
@@ -322,16 +323,29 @@ class Holding(Timer):
             return 0
         if ranges[high - 1].first < first:
             return high
+        # Blocks and signals each take consecutive ranges, which are in no cache.
+        hint = min(self._found_index, high - 1)
+        if ranges[hint].first >= first:
+            high = hint
+            low = hint if ranges[hint - 1].first < first else 0
+        else:
+            low = hint + 1
+            high = low if ranges[low].first >= first else high
         while low < high:
             middle = (low + high) >> 1
             if ranges[middle].first < first:
                 low = middle + 1
             else:
                 high = middle
+        self._found_index = low
         return low
 
     def insert_range(self, bundle_range: BundleRange) -> None:
-        self.ranges.insert(self.find_index(bundle_range.first), bundle_range)
+        index = self.find_index(bundle_range.first)
+        if index == len(self.ranges):
+            self.ranges.append(bundle_range)
+        else:
+            self.ranges.insert(index, bundle_range)
 
     def remove_range(self, bundle_range: BundleRange) -> None:
         self.ranges.pop(self.find_index(bundle_range.first))
@@ -345,7 +359,7 @@ class Holding(Timer):
         """Return the stored ranges within `first:end`, splitting those that cross its bounds."""
         ranges = self.ranges
         selected: list[BundleRange] = []
-        index = max(0, self.find_index(first + 1) - 1)
+        index = max(0, self.find_index(first) - 1)
         while index < len(ranges):
             bundle_range = ranges[index]
             if bundle_range.first >= end:
@@ -455,6 +469,8 @@ class Holding(Timer):
             ledger.append(
                 now, kind, stream, first, count, self.offset, self.length, peer, f6, f7, f8, f9
             )
+            return
+        if kind != EXPIRE and not ledger.keeps_kind(kind):  # `append` counts misses
             return
         # A record has one offset and length. `f7` of a transfer is its custody identifier.
         is_transfer = peer >= 0 and kind not in (QUEUE, EXPIRE, HELD)

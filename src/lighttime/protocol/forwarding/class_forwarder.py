@@ -6,6 +6,8 @@ from bisect import bisect_left
 from heapq import heapify, heappop, heappush
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import (
     HELD_DEFERRED,
     HELD_NEIGHBOR_FULL,
@@ -51,7 +53,15 @@ _MAX_DEFERRED_SIZE: Final = 256_000  # of one range; more could leave a link idl
 _MIN_PRUNE_COUNT: Final = 64
 _MAX_ESTIMATE_COUNT: Final = 4096  # a hub reviews the interrupted blocks of all its classes
 
-_Arrival = tuple[BundleRange, int, PlannedQueue]  # with its bundle count at that time
+
+@mypyc_attr(acyclic=True, free_list_len=1)
+class _Arrival:
+    """A range that has joined `queue`, with its bundle `count` at that time."""
+
+    def __init__(self, bundle_range: BundleRange, queue: PlannedQueue) -> None:
+        self.bundle_range = bundle_range
+        self.count = bundle_range.count
+        self.queue = queue
 
 
 class _WakeUp(Timer):
@@ -75,6 +85,7 @@ class ClassForwarder(Forwarder):
         router.clock = self.context
         self.outages = router.outages
         self._queues: dict[int, PlannedQueue] = {}  # by `_get_key`
+        self._last_queue: PlannedQueue | None = None
         capacities = routing.tables["nodes"][STORAGE, : len(routing.plan.nodes)]
         self._capacities: list[int] = sorted(set(capacities.tolist()))
         self._prune_count = _MIN_PRUNE_COUNT
@@ -289,11 +300,12 @@ class ClassForwarder(Forwarder):
                 self._schedule.unroutable.append(bundle_range)
             elif reason != QUEUED_NEW or not self._damp_loop(bundle_range):
                 queue = self._get_queue(bundle_range, is_returning)
-                arrivals.append((bundle_range, bundle_range.count, queue))
+                arrivals.append(_Arrival(bundle_range, queue))
                 self._add_range(bundle_range, queue, reason)
         self._plan_due_queues()
         returning: list[BundleRange] = []
-        for bundle_range, count, queue in arrivals:
+        for arrival in arrivals:
+            bundle_range, count, queue = arrival.bundle_range, arrival.count, arrival.queue
             queue.is_recorded = queue.size > 0
             owner = bundle_range.owner
             has_left = owner is self._unroutable or owner is self._schedule.late
@@ -316,8 +328,9 @@ class ClassForwarder(Forwarder):
                 first.encode_reason(HELD_NEIGHBOR_FULL if is_full else reason),
             )
         self._record_unroutable()
-        for bundle_range, _, queue in arrivals:
-            previous = bundle_range.find_joinable() if bundle_range.owner is queue else None
+        for arrival in arrivals:
+            bundle_range = arrival.bundle_range
+            previous = bundle_range.find_joinable() if bundle_range.owner is arrival.queue else None
             if previous is not None:
                 previous.join(bundle_range)
         if returning:
@@ -339,7 +352,7 @@ class ClassForwarder(Forwarder):
         visited = bundle_range.revisited if is_returning else -1
         may_return = is_returning and bundle_range.depth < DAMPING_DEPTH
         key = self._get_key(bundle_range, visited, may_return)
-        queue = self._queues.get(key)
+        queue = self._find_queue(key)
         if queue is None:
             if len(self._queues) >= self._prune_count:
                 self._prune_queues()
@@ -348,8 +361,15 @@ class ClassForwarder(Forwarder):
             self._queues[key] = queue
         return queue
 
+    def _find_queue(self, key: int) -> PlannedQueue | None:
+        """Consecutive ranges mostly have one class, whose `key` the dictionary would box."""
+        queue = self._last_queue
+        if queue is None or queue.key != key:
+            queue = self._last_queue = self._queues.get(key)
+        return queue
+
     def _prune_queues(self) -> None:
-        now = self.context.now
+        now, self._last_queue = self.context.now, None
         for key, queue in list(self._queues.items()):
             if not queue.size and queue.departure_limit <= now:
                 self._release_plan(queue)
@@ -358,7 +378,7 @@ class ClassForwarder(Forwarder):
 
     def _can_defer(self, bundle_range: BundleRange, time: int) -> bool:
         """Return whether the latest route of the range's class will still be open at `time`."""
-        queue = self._queues.get(self._get_key(bundle_range, -1, False))
+        queue = self._find_queue(self._get_key(bundle_range, -1, False))
         if queue is None or not queue.planned or queue.priority == EXPEDITED or queue.full_hops:
             return False
         arrival = max(time, queue.planned[0].arrival)

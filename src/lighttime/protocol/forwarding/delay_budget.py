@@ -35,8 +35,8 @@ class DelayBudget:
             self._mean_time += (time - self._mean_time) * (count - self._count) / count
         self._count = count
         affordable_wait = self._credit * self._latency / (_CREDIT_DIVISOR * count)
-        while 0 < 2 * period <= max_period and period <= affordable_wait:
-            period *= 2
+        while 0 < period <= max_period - period and period <= affordable_wait:
+            period += period  # compiled code would box a product
             if round_up(time, period) <= limit:
                 time = round_up(time, period)
         self._flush_time = min(self._flush_time, time)

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import (
     HELD_NEIGHBOR_FULL,
     HELD_NO_ROUTE,
@@ -47,6 +49,16 @@ def sort_for_routing(ranges: list[BundleRange]) -> list[BundleRange]:
     return sorted(ranges, key=get_routing_order)
 
 
+@mypyc_attr(free_list_len=1)
+class _WorkList(RangeList):
+    """The ranges to route for `reason`, which is a QUEUED_* value."""
+
+    def __init__(self, reason: int) -> None:
+        super().__init__(STATE_NO_ROUTE, -1)
+        self.reason = reason
+        self.next: _WorkList | None = None
+
+
 class DecisionExpiryTimer(Timer):
     """The ranges whose decisions lapse at one time. It then joins `due_lapses`."""
 
@@ -83,7 +95,7 @@ class Forwarder:
         self._period: int = routing.settings.ltp.aggregation_time
         self._max_period: int = self._period * routing.settings.ltp.max_aggregation_periods
         self._min_slack = MIN_SLACK_PERIODS * self._period
-        self._pending: dict[int, RangeList] = {}  # by QUEUED_* reason
+        self._pending: _WorkList | None = None  # the oldest; each has another reason
         self._lapses: dict[int, DecisionExpiryTimer] = {}  # by time
         self._due_lapses: list[DecisionExpiryTimer] = []
         self._queue_count = 0
@@ -97,9 +109,10 @@ class Forwarder:
 
     def submit_range(self, bundle_range: BundleRange, reason: int) -> None:
         """Add a range to the work list, to be routed; `reason` is a QUEUED_* value."""
-        pending = self._pending.get(reason)
-        if pending is None:
-            pending = self._pending[reason] = RangeList(STATE_NO_ROUTE, -1)
+        pending = self._pending = self._pending or _WorkList(reason)
+        while pending.reason != reason:
+            pending.next = pending.next or _WorkList(reason)
+            pending = pending.next
         queue = bundle_range.owner
         if isinstance(queue, ClassQueue) and queue.peer >= 0:
             self._note_lost_route(bundle_range, queue.peer)
@@ -115,19 +128,21 @@ class Forwarder:
         """Route the submitted ranges and those whose decisions have lapsed."""
         while self._due_lapses:
             self._submit_lapsed(self._due_lapses.pop())
-        while self._pending:
-            reason, pending = self._take_pending()
-            outbound: list[BundleRange] = []
-            for bundle_range in pending.list_ranges():
+        node = self.context.node
+        while (pending := self._pending) is not None:
+            self._pending = pending.next
+            outbound, is_any_local = pending.list_ranges(), False
+            for bundle_range in outbound:
                 bundle_range.move_to(None)
-                if bundle_range.holding.destination != self.context.node:
-                    outbound.append(bundle_range)
-                else:  # its eviction has failed
+                if bundle_range.holding.destination == node:  # its eviction has failed
+                    is_any_local = True
                     record_queueing(bundle_range, -1, 0, HELD_NO_ROUTE)
                     self._delivery.receive_range(bundle_range)
+            if is_any_local:
+                outbound = [found for found in outbound if found.holding.destination != node]
             if self.context.priority_changes is not None:
                 outbound = self._change_priorities(outbound)
-            self._route_ranges(outbound, reason)
+            self._route_ranges(outbound, pending.reason)
 
     def submit_reprioritized(self) -> None:
         """Add the waiting ranges whose priority has changed to the work list."""
@@ -210,7 +225,12 @@ class Forwarder:
             lapse.cancel()
         for hop in self.hops.values():
             hop.busy_until = 0
-        return [found for pending in self._pending.values() for found in pending.list_ranges()]
+        ranges: list[BundleRange] = []
+        pending = self._pending
+        while pending is not None:
+            ranges += pending.list_ranges()
+            pending = pending.next
+        return ranges
 
     def _submit_bound_ranges(self) -> None:
         """Add every range that is held, or bound to a next hop, to the work list."""
@@ -275,13 +295,6 @@ class Forwarder:
     def _route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
         """Put `ranges`, which have no owner, into queues."""
         raise NotImplementedError
-
-    def _take_pending(self) -> tuple[int, RangeList]:
-        """Remove the oldest work list. Compiled code would call `next` and `pop` by name."""
-        for reason, pending in self._pending.items():
-            del self._pending[reason]
-            return reason, pending
-        raise KeyError("no work list is pending")
 
     def _submit_lapsed(self, lapse: DecisionExpiryTimer) -> None:
         del self._lapses[lapse.time]

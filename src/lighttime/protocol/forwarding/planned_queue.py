@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Final
 
-from mypy_extensions import mypyc_attr
+from mypy_extensions import i64, mypyc_attr
 
 from lighttime.ledger.schema import QUEUED_ADDITIONAL_HOP, QUEUED_RETRY, STATE_NO_ROUTE
 from lighttime.plan.constants import BULK, EXPEDITED, HOUR, NEVER, SECOND
@@ -80,6 +80,7 @@ class PlannedQueue(ClassQueue):
         may_return: bool,
     ) -> None:
         super().__init__(index, holding)
+        self.key = key
         self.schedule = schedule
         self.visited = visited
         self.may_return = may_return
@@ -116,7 +117,7 @@ class PlannedQueue(ClassQueue):
             self._review.cancel()
             self.delay_budget.end_wait()
             if self.planned and self.planned[0].allocation.is_booked:
-                self.schedule.emptied.append(self._review.key)
+                self.schedule.emptied.append(self.key)
 
     def extend_wait(self, time: int, period: int, max_period: int) -> int:
         if self.priority != BULK or not self.size:
@@ -134,12 +135,15 @@ class PlannedQueue(ClassQueue):
         self.plan_time = NEVER if assignments else 0
         if not assignments:
             return
-        latency = min(assignment.arrival for assignment in assignments) - now
+        latency = NEVER
+        for assignment in assignments:
+            latency = min(latency, assignment.arrival - now)
         search_time = max(_SETTLING_TIME_PER_SEARCH, latency // _SETTLING_LATENCY_DIVISOR)
-        self.settling_end = now + (plan.finder.search_count - _FREE_SEARCH_COUNT) * search_time
+        excess_count: i64 = plan.finder.search_count - _FREE_SEARCH_COUNT
+        self.settling_end = now + int(excess_count * search_time)
         hop_cost = plan.finder.get_hop_cost()
         self.spare_size = plan.spare_size
-        self.min_slack = MIN_SLACK_HOPS * hop_cost
+        self.min_slack = MIN_SLACK_HOPS * i64(hop_cost)
         self.is_overloaded = plan.is_overloaded
         self.is_complete = plan.is_complete
         self.is_truncated = plan.is_truncated

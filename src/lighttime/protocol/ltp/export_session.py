@@ -349,7 +349,7 @@ class ExportSession(DataSender):
         is_finished = False
         if transmission.sent_count == transmission.count:
             self.pending.pop(0)
-            if self in self._table.repeating:
+            if self._table.repeating and self in self._table.repeating:
                 self.key += 1  # the block with the fewest repetitions is next
             for checkpoint in self._checkpoints:
                 if checkpoint.transmission is transmission:
@@ -472,7 +472,8 @@ class ExportSession(DataSender):
             latency = outbound.find_arrival(start) - start
             if start >= NEVER or start + latency > self.expiry:
                 return limit
-            limit, time = max(1, min(end, self.expiry) - 2 * _REPAIR_ROUND_COUNT * latency), end
+            repair_time = i64(latency) * (2 * _REPAIR_ROUND_COUNT)
+            limit, time = max(1, min(end, self.expiry) - int(repair_time)), end
         return NEVER
 
     def _repeat_last_repair(self, missing: vec[i64]) -> None:

@@ -207,7 +207,9 @@ class ImportTable(ImportOwner):
         self._max_closed_session = max(self._max_closed_session, session)
         self._closed[session] = delivered
         if len(self._closed) > CLOSED_SESSION_LIMIT:
-            del self._closed[next(iter(self._closed))]
+            for oldest in self._closed:  # compiled code would call `next` by name
+                del self._closed[oldest]
+                break
 
     def _buffer_data(self, session: int, ranges: vec[i64], arrival: int) -> int:
         context = self.hop.context
