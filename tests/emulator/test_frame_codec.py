@@ -63,7 +63,9 @@ def test_every_field_survives_a_message(frame_count, payload_size):
     assert (header.sender, header.receiver, header.sequence) == (8, 9, 100)
 
     assert header.descriptor == descriptor
-    assert list_fields(header.decode_frames()) == list_fields(frames)
+    reader = header.create_reader()
+    assert list_fields([reader.read_frame() for _ in frames]) == list_fields(frames)
+    assert reader.is_at_end()
 
 
 def test_copies_keep_every_field():

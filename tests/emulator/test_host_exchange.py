@@ -66,7 +66,7 @@ class Hosts:
         while batch:
             end = HEADER_SIZE + HEADER.unpack_from(batch)[0]
             header = MessageHeader(memoryview(batch[HEADER_SIZE:end]))
-            self.frame_times_s.append(header.decode_frames()[0].time // SECOND)
+            self.frame_times_s.append(header.create_reader().read_frame().time // SECOND)
             batch = batch[end:]
 
     def serve_hosts(self):

@@ -69,10 +69,10 @@ class LocalDriver:
         self._heap_check_count = 0 if is_large else UNLIMITED
 
     def select_record_kinds(self, kind_mask: int) -> None:
-        """Set `LedgerWriter.kind_mask` of all nodes. No snapshot may be saved after that."""
+        """See `EmulatedNode.select_records`. Only ALL_KINDS permits a snapshot or a timeline."""
         self._kind_mask = kind_mask
         for node in self.nodes:
-            node.context.ledger.kind_mask = kind_mask
+            node.select_records(kind_mask)
 
     def take_ledger_rows(self) -> list[bytes]:
         return [store.take_ledger_rows() for store in self.stores]
@@ -113,7 +113,7 @@ class LocalDriver:
         if node.has_crashed:
             self.stores[position].close()
             node = self.nodes[position] = node.create_successor(self.stores[position])
-            node.context.ledger.kind_mask = self._kind_mask
+            node.select_records(self._kind_mask)
         return node.get_next_time()
 
     def _collapse_heap_if_due(self) -> None:
@@ -163,6 +163,7 @@ class Simulation(LocalDriver):
 
     def load_timeline(self, run_config: RunConfig) -> None:
         """Continue with `run_config`; see `EmulatedNode.load_timeline`."""
+        assert self._kind_mask == ALL_KINDS
         self._run_config, timeline = run_config, Timeline(run_config)
         for node in self.nodes:
             node.load_timeline(timeline)

@@ -12,7 +12,7 @@ from lighttime.emulator.frame import Frame
 from lighttime.emulator.overtaking import OvertakingTracker
 from lighttime.emulator.payloads import Payloads
 from lighttime.emulator.traffic import Traffic
-from lighttime.ledger.schema import FAILED_STORE
+from lighttime.ledger.schema import ALL_KINDS, FAILED_STORE
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.migrations.commits import migrate_commits
 from lighttime.migrations.routing_tables import migrate_routing_tables
@@ -149,6 +149,14 @@ class EmulatedNode(ChannelOutput):
         successor.payloads.inherit_spools(self.payloads)
         successor._earliest_send_times = self._earliest_send_times
         return successor
+
+    def select_records(self, kind_mask: int) -> None:
+        """Omit the ledger records that `kind_mask` lacks, and the store records that are not read.
+
+        With a mask other than ALL_KINDS, only a scripted crash of `timeline` may cause a recovery.
+        """
+        self._ledger.kind_mask = kind_mask
+        self._journal.is_recoverable = kind_mask == ALL_KINDS or self._crash_time < NEVER
 
     def restore_payloads(self) -> None:
         """Generate the payloads of a node that is restored without its payload file."""

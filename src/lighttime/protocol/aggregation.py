@@ -15,6 +15,7 @@ from lighttime.protocol.ltp.parameters import MAX_BLOCK_AIRTIME, REFERENCE_SEGME
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ltp.transmitter import Transmitter
+from lighttime.protocol.timers import multiply_time
 
 # A bundle arrives with the end of its block, which may take 1/n of its slack.
 SLACK_DIVISOR: Final = 4
@@ -183,7 +184,7 @@ class Aggregator:
         # An outage postpones the whole open block to a later pass.
         delay = min(delay, (schedule.window_end - context.now) // GROWN_BLOCKS_PER_PASS)
         size = compute_volume(min(delay, MAX_LOOKAHEAD), schedule.rate)
-        round_trip = schedule.delay + schedule.delay + self._processing_round_trip
+        round_trip = multiply_time(schedule.delay, 2) + self._processing_round_trip
         if schedule.loss and round_trip <= MAX_REPAIR_WAIT:
             # Intact bundles wait for a prompt repair, which may now take one more round.
             twice_lost_count = size / REFERENCE_SEGMENT_SIZE * schedule.loss * schedule.loss

@@ -33,6 +33,7 @@ from lighttime.protocol.timers import CallbackTimer
 
 _AT_DESTINATION: Final = RangeOwner(STATE_AT_DESTINATION, -1)
 _HANDED_OVER: Final = RangeOwner(STATE_HANDED_OVER, -1)
+_NO_RANGES: Final[list[int]] = []
 
 
 def _measure_gaps(fragments: list[BundleRange]) -> int:
@@ -120,9 +121,10 @@ class Delivery:
         return assembly.list_ranges()
 
     def find_delivered(self, stream: int, first: int, end: int) -> list[int]:
+        """The caller must not change the result."""
         ranges = self._delivered.get(stream)
         if not ranges or first >= ranges[-1]:
-            return []
+            return _NO_RANGES
         return find_present(ranges, first, end)
 
     def find_delivered_bundles(self, holding: Holding, first: int, end: int) -> list[int]:

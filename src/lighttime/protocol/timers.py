@@ -4,7 +4,14 @@ from __future__ import annotations
 
 from collections.abc import Callable
 
+from mypy_extensions import i64
+
 from lighttime.plan.constants import NEVER
+
+
+def multiply_time(time: i64, factor: i64) -> int:
+    """Return a product that is below 8 * NEVER. Compiled code boxes an `int` factor above 2**30."""
+    return time * factor
 
 
 def round_up(time: int, period: int) -> int:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import cache
 from typing import Any, Final, cast
 
+import numpy as np
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
@@ -24,6 +25,10 @@ def get_entry_point(kernel: Any) -> Callable[..., int]:
     """Return `kernel`, whose arguments are words, as a function without Numba's dispatcher."""
     signature = (_WORD,) * kernel.py_func.__code__.co_argcount
     return cast("Callable[..., int]", kernel.compile(signature))
+
+
+def get_buffer_address(buffer: Any) -> int:
+    return int(np.frombuffer(buffer, np.uint8).ctypes.data)
 
 
 def _build_pointer(context: Any, builder: Any, address: Any) -> Any:

@@ -2,14 +2,13 @@
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Final, cast
+from typing import Final
 
-import numpy as np
 from librt.strings import read_u32_le
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from lighttime.emulator.sync.atomics import get_entry_point
+from lighttime.emulator.sync.atomics import get_buffer_address, get_entry_point
 from lighttime.emulator.sync.receive_kernel import (
     BITS_PER_WORD,
     BUFFER_ADDRESS,
@@ -31,10 +30,6 @@ from lighttime.transport.local_sockets import LocalReceiver, MessageHandler
 _BUFFER_SIZE: Final = 1 << 16  # at most that of a connection's read buffer
 
 
-def _get_address(buffer: object) -> int:
-    return int(np.frombuffer(cast("Any", buffer), np.uint8).ctypes.data)
-
-
 class BatchReceiver(LocalReceiver):
     """Large or partial messages, and all other descriptors, are left to the event loop."""
 
@@ -53,10 +48,10 @@ class BatchReceiver(LocalReceiver):
         self._buffer = bytes(_BUFFER_SIZE)
         self._words = vec[i64]([0] * WORD_COUNT)
         self._words[EPOLL_DESCRIPTOR] = loop.fileno()
-        self._words[BUFFER_ADDRESS] = _get_address(self._buffer)
+        self._words[BUFFER_ADDRESS] = get_buffer_address(self._buffer)
         self._words[BUFFER_SIZE] = _BUFFER_SIZE
-        self._address = _get_address(self._words)
-        self._read_sockets: Callable[[int], int] = get_entry_point(read_ready_sockets)
+        self._address: object = get_buffer_address(self._words)  # boxed only once
+        self._read_sockets: Callable[[object], int] = get_entry_point(read_ready_sockets)
 
     def receive_messages(self) -> None:
         is_drained = self._read_sockets(self._address)

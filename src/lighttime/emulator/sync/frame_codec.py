@@ -123,7 +123,7 @@ def _write_bytes(writer: BytesWriter, data: bytes) -> None:
     writer.write(data)
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class FrameReader:
     """Decodes the frames in `data` from `offset` on. Truncated data raises IndexError."""
 

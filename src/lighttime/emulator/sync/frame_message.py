@@ -23,11 +23,13 @@ HEADER_SIZE: Final = 32
 _SIZE_OFFSET: Final = 8  # of the descriptor size in the header
 # Copying a message of up to this size is faster than slicing its view.
 _MAX_COPIED_SIZE: Final = 2048
+_DESCRIPTOR_WRITER: Final = BytesWriter()  # only a node's main thread encodes messages
 
 
 def _copy_descriptor(message: bytes | memoryview) -> bytes:
     if isinstance(message, bytes):
-        return message[: int(read_i32_le(message, _SIZE_OFFSET))]
+        end: int = read_i32_le(message, _SIZE_OFFSET)
+        return message if end == len(message) else message[:end]
     if len(message) <= _MAX_COPIED_SIZE:
         data = message.tobytes()
     else:
@@ -36,7 +38,7 @@ def _copy_descriptor(message: bytes | memoryview) -> bytes:
     return data if size == len(data) else message[:size].tobytes()
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class MessageHeader:
     def __init__(self, message: bytes | memoryview) -> None:
         self.descriptor = descriptor = _copy_descriptor(message)
@@ -49,11 +51,12 @@ class MessageHeader:
         # Of the earliest frame that may cause an output.
         self.active_time: int = read_i64_le(descriptor, 24)
 
-    def decode_frames(self) -> list[Frame]:
-        reader = FrameReader(self.descriptor, HEADER_SIZE)
-        return [reader.read_frame() for _ in range(self.frame_count)]
+    def create_reader(self) -> FrameReader:
+        """Return a reader of the `frame_count` frames."""
+        return FrameReader(self.descriptor, HEADER_SIZE)
 
 
+@mypyc_attr(acyclic=True, free_list_len=1)
 class OutboundMessage:
     """Frames for `receiver` that were emitted from plan time `emission_time` on."""
 
@@ -87,7 +90,8 @@ class OutboundMessage:
         return any(carries_signal(frame) for frame in self.frames)
 
     def encode_descriptor(self, sender: int, sequence: int) -> bytes:
-        writer = BytesWriter()
+        writer = _DESCRIPTOR_WRITER
+        writer.truncate(0)
         write_i32_le(writer, sender)
         write_i32_le(writer, self.receiver)
         write_i32_le(writer, 0)  # the size

@@ -48,7 +48,9 @@ class Inbox:
             self.frame_counts[header.sender] = sequence + header.frame_count
         offset = header.descriptor_size
         has_payloads = len(message) > offset
-        for frame in header.decode_frames():
+        reader = header.create_reader()
+        for _ in range(header.frame_count):
+            frame = reader.read_frame()
             payload: memoryview | None = None
             if frame.pieces is not None:
                 size = measure_ranges(frame.pieces.ranges)

@@ -3,7 +3,10 @@
 import os
 from collections.abc import Callable
 
-from lighttime.emulator.sync.atomics import get_entry_point
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from lighttime.emulator.sync.atomics import get_buffer_address, get_entry_point
 from lighttime.emulator.sync.dispatch import wait_for_dispatch
 from lighttime.emulator.sync.table import (
     GENERATION,
@@ -23,6 +26,12 @@ from lighttime.emulator.sync.table import (
     SyncTable,
 )
 from lighttime.emulator.sync.wakeup import (
+    DRAFT_COORDINATOR_ROW,
+    DRAFT_ROW,
+    DRAFT_ROWS,
+    DRAFT_STATE,
+    DRAFT_WAKE_DESCRIPTOR,
+    DRAFT_WIDTH,
     await_empty_report,
     begin_poll,
     submit_report,
@@ -87,14 +96,16 @@ class NodeClock(Sleeper):
         self.safe_time = 0
         self._report_state: memoryview = table.report_states[node:].data
         self._report_state_address: int = table.report_states[node:].ctypes.data
-        self._report_arguments: tuple[object, ...] = (
-            self._rows_address,
-            self._address,
-            self._report_state_address,
-            self.get_row_address(table.coordinator),
-            self.wake_descriptor,
-        )
-        self._slots_address: int = table.slots.ctypes.data
+        self._draft = draft = vec[i64]([0] * DRAFT_WIDTH)
+        draft[DRAFT_ROWS] = self._rows_address
+        draft[DRAFT_ROW] = self._address
+        draft[DRAFT_STATE] = self._report_state_address
+        draft[DRAFT_COORDINATOR_ROW] = self.get_row_address(table.coordinator)
+        draft[DRAFT_WAKE_DESCRIPTOR] = self.wake_descriptor
+        # Compiled code would box an `int` for each call.
+        self._draft_address: object = get_buffer_address(draft)
+        self._slots_address: object = table.slots.ctypes.data
+        self._boxed_address: object = self._address
         self._wait_for_dispatch: Callable[..., int] = get_entry_point(wait_for_dispatch)
         self._submit_report: Callable[..., int] = get_entry_point(submit_report)
         self._taken_grant_number = -1
@@ -118,7 +129,7 @@ class NodeClock(Sleeper):
     def wait_for_dispatch(self, spin_time: int, timeout: int) -> None:
         """As `wait_for_wake`, but pass this node's core to the next granted node."""
         self.grant_number = self._wait_for_dispatch(
-            self._slots_address, self._address, self.wake_descriptor, spin_time, timeout
+            self._slots_address, self._boxed_address, self.wake_descriptor, spin_time, timeout
         )
 
     def take_generation(self) -> bool:
@@ -162,14 +173,15 @@ class NodeClock(Sleeper):
         if state != REPORT_EMPTY and not await_empty_report(self._report_state_address):
             return False
         assert len(posts) <= 2 * MAX_POST_COUNT
-        row = self.row
-        row[REPORT_BOUND] = self._reported_bound = bound
-        row[REPORT_WAKE_TIME] = self._reported_wake_time = wake_time
-        row[REPORT_GRANT_NUMBER] = self._taken_grant_number
-        row[REPORT_GENERATION] = self.generation
-        row[REPORT_POST_COUNT] = len(posts) // 2
+        self._reported_bound, self._reported_wake_time = bound, wake_time
+        draft = self._draft
+        draft[REPORT_BOUND] = bound
+        draft[REPORT_WAKE_TIME] = wake_time
+        draft[REPORT_GRANT_NUMBER] = self._taken_grant_number
+        draft[REPORT_GENERATION] = self.generation
+        draft[REPORT_POST_COUNT] = len(posts) // 2
         for index in range(len(posts)):
-            row[REPORT_POSTS + index] = posts[index]
+            draft[REPORT_POSTS + index] = posts[index]
         self._is_report_due = False
-        self._submit_report(*self._report_arguments)
+        self._submit_report(self._draft_address)
         return True

@@ -1,6 +1,6 @@
 """Connects one node to the other processes of its host: frames, reports and grants."""
 
-from time import monotonic_ns
+import time
 from typing import Final
 
 from lighttime.emulator.channel import MAX_FRAME_SIZE
@@ -23,6 +23,9 @@ MAX_STEP_BYTES: Final = 2_000_000
 _MIN_EAGER_SIZE: Final = 256_000
 # After a wait shorter than this many wall nanoseconds, a node polls as long before it sleeps.
 _SPIN_TIME: Final = 50_000
+# A frame starts a new message unless one of this many latest ones has its receiver.
+_MAX_SCAN_COUNT: Final = 2 * MAX_STEP_EVENTS
+_read_monotonic_time: Final = time.monotonic_ns  # compiled code looks other globals up by name
 
 
 class Synchronizer:
@@ -36,8 +39,7 @@ class Synchronizer:
         self.inbox = Inbox(node, is_recovered, context.run_config.speed is not None)
         self.outbox = Outbox(self.clock, self.loop, context.routes)
         self._receiver: BatchReceiver | None = None
-        self._messages: dict[int, OutboundMessage] = {}  # by receiver
-        self._full_messages: list[OutboundMessage] = []  # each precedes one of `_messages`
+        self._messages: list[OutboundMessage] = []
         self.frame_counts: dict[int, int] = {}  # of the numbered frames, by receiver
         self._unposted_time = NEVER  # the earliest emission of the frames in `outbox.posts`
         self._spin_time = 0
@@ -73,12 +75,7 @@ class Synchronizer:
         node = self.node
         size = 0
         for peer, frame, data in node.outbox:
-            message = self._messages.get(peer)
-            if message is None or message.payload_size > MAX_FRAME_SIZE:
-                if message is not None:
-                    self._full_messages.append(message)
-                message = self._messages[peer] = OutboundMessage(peer, node.now)
-            size += message.add_frame(frame, data)
+            size += self._open_message(peer).add_frame(frame, data)
         node.outbox = []
         return size
 
@@ -86,10 +83,7 @@ class Synchronizer:
         return len(self._messages) > 0
 
     def take_messages(self) -> list[OutboundMessage]:
-        messages = list(self._messages.values())
-        self._messages.clear()
-        if self._full_messages:
-            messages, self._full_messages = self._full_messages + messages, []
+        messages, self._messages = self._messages, []
         return messages
 
     def send_numbered_messages(self) -> None:
@@ -127,7 +121,7 @@ class Synchronizer:
             self.wait_for_input(timeout)
         else:
             self.clock.wait_for_dispatch(self._spin_time, timeout)
-        end = monotonic_ns()
+        end: int = _read_monotonic_time()
         may_spin = end - now < self._max_spin_time and self.clock.header[CAN_SPIN]
         self._spin_time = self._max_spin_time if may_spin else 0
         return end
@@ -136,6 +130,18 @@ class Synchronizer:
         if self.is_blocked():
             self.outbox.wake_blocking_receivers()
         self.clock.poll_loop(timeout)
+
+    def _open_message(self, receiver: int) -> OutboundMessage:
+        """Return the latest message for `receiver`, or a new one."""
+        messages = self._messages
+        for index in range(len(messages) - 1, max(0, len(messages) - _MAX_SCAN_COUNT) - 1, -1):
+            if messages[index].receiver == receiver:
+                if messages[index].payload_size <= MAX_FRAME_SIZE:
+                    return messages[index]
+                break
+        message = OutboundMessage(receiver, self.node.now)
+        messages.append(message)
+        return message
 
     def _send_message(self, message: OutboundMessage, descriptor: bytes) -> None:
         self._unposted_time = min(self._unposted_time, message.emission_time)

@@ -23,7 +23,9 @@ from lighttime.emulator.sync.atomics import (
 from lighttime.emulator.sync.table import (
     GRANT_NUMBER,
     HAS_INPUT,
+    MAX_POST_COUNT,
     REPORT_AWAITED,
+    REPORT_BOUND,
     REPORT_EMPTY,
     REPORT_FULL,
     REPORT_POST_COUNT,
@@ -42,6 +44,15 @@ NOTIFIED: Final = 1
 IN_FUTEX: Final = 2
 _IN_POLL: Final = 3
 QUEUED: Final = 4  # as IN_FUTEX, and the node waits for a slot; see `dispatch`
+
+# A draft is a private array, which compiled code writes without boxing. It has a report at the
+# indexes of a row, and before that the constant arguments of `submit_report`.
+DRAFT_ROWS: Final = 0  # the address of the first row
+DRAFT_ROW: Final = 1
+DRAFT_STATE: Final = 2  # the address of that row's entry of `report_states`
+DRAFT_COORDINATOR_ROW: Final = 3
+DRAFT_WAKE_DESCRIPTOR: Final = 4
+DRAFT_WIDTH: Final = REPORT_POSTS + 2 * MAX_POST_COUNT
 
 _TIMESPEC_OFFSET: Final = 6 * WORD_SIZE  # two words of a row that only its process uses
 _SYS_FUTEX: Final = {"x86_64": 202, "ppc64le": 221}.get(platform.machine(), 98)
@@ -108,21 +119,24 @@ def begin_poll(row: int) -> bool:
 
 
 @compile_kernel
-def submit_report(
-    rows: int, row: int, state: int, coordinator_row: int, wake_descriptor: int
-) -> None:
-    """Hand over the report in `row`, whose entry of `report_states` has the address `state`.
+def submit_report(draft: int) -> None:
+    """Copy the report at the address `draft` to its row, and hand it over.
 
-    `rows` is the address of the first row. A receiver of the posts that is not asleep reads them
-    while the coordinator computes its grant.
+    A receiver of the posts that is not asleep reads them while the coordinator computes its grant.
     """
-    posts = row + WORD_SIZE * REPORT_POSTS
-    for index in range(load_word(row + WORD_SIZE * REPORT_POST_COUNT)):
+    rows = load_word(draft + WORD_SIZE * DRAFT_ROWS)
+    row = load_word(draft + WORD_SIZE * DRAFT_ROW)
+    post_count = load_word(draft + WORD_SIZE * REPORT_POST_COUNT)
+    for index in range(REPORT_BOUND, REPORT_POSTS + 2 * post_count):
+        store_word(row + WORD_SIZE * index, load_word(draft + WORD_SIZE * index))
+    posts = draft + WORD_SIZE * REPORT_POSTS
+    for index in range(post_count):
         receiver_row = rows + WORD_SIZE * ROW_WIDTH * load_word(posts + 2 * WORD_SIZE * index)
         store_word(receiver_row + WORD_SIZE * HAS_INPUT, 1)
         compare_exchange_word(receiver_row, _AWAKE, NOTIFIED)
-    store_word(state, REPORT_FULL)
-    wake_process(coordinator_row, wake_descriptor)
+    store_word(load_word(draft + WORD_SIZE * DRAFT_STATE), REPORT_FULL)
+    coordinator_row = load_word(draft + WORD_SIZE * DRAFT_COORDINATOR_ROW)
+    wake_process(coordinator_row, load_word(draft + WORD_SIZE * DRAFT_WAKE_DESCRIPTOR))
 
 
 @compile_kernel
@@ -138,5 +152,7 @@ def warm_up() -> None:
     begin_poll(row)
     wait_for_wake(row, 0, 0)
     wake_process(row, -1)
-    submit_report(row, row, row + WORD_SIZE, row, -1)
+    draft = np.zeros(DRAFT_WIDTH, np.int64)
+    draft[: DRAFT_WAKE_DESCRIPTOR + 1] = row, row, row + WORD_SIZE, row, -1
+    submit_report(draft.ctypes.data)
     await_empty_report(row + WORD_SIZE)

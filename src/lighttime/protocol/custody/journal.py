@@ -18,6 +18,7 @@ class Journal:
     def __init__(self, values: Values) -> None:
         self.values = values
         self.writer = RecordWriter()  # has the records since the last store commit
+        self.is_recoverable = True  # or else `writer` lacks the holds and releases
         # Since the last commit point. Locations do not count, as they depend on the payload mode.
         self.uncommitted_count = 0
         self._uncommitted_values: Values = {}
@@ -56,7 +57,8 @@ class Journal:
     def record_hold(
         self, header: Header, first: int, count: int, depth: int, gaps: tuple[int, ...]
     ) -> None:
-        self.writer.write_hold(header, first, count, depth, gaps)
+        if self.is_recoverable:
+            self.writer.write_hold(header, first, count, depth, gaps)
         self.uncommitted_count += 1
 
     def record_delivery(self, stream: int, first: int, count: int) -> None:
@@ -73,7 +75,8 @@ class Journal:
         """
         if is_transfer:
             self.transfer_time = now
-        self.writer.write_drop(header, first, count, now if is_transfer else -1)
+        if self.is_recoverable:
+            self.writer.write_drop(header, first, count, now if is_transfer else -1)
         self.uncommitted_count += 1
         if self._first_release_time < 0:
             self._first_release_time = now

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Final
 
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import mypyc_attr
 
 from lighttime.ledger.schema import QUEUED_ADDITIONAL_HOP, QUEUED_RETRY, STATE_NO_ROUTE
 from lighttime.plan.constants import BULK, EXPEDITED, HOUR, NEVER, SECOND
@@ -19,7 +19,7 @@ from lighttime.protocol.routing.class_plan import Allocation, ClassPlan
 from lighttime.protocol.routing.interface import BASIS_CHEAPEST, BASIS_VISITED
 from lighttime.protocol.routing.route import Route, Volume
 from lighttime.protocol.routing.route_finder import MIN_SLACK_HOPS, RouteFinder
-from lighttime.protocol.timers import Scheduler, Timer
+from lighttime.protocol.timers import Scheduler, Timer, multiply_time
 
 # Aggregation leaves this much of a route's slack for queueing and repairs at later hops.
 _CONNECTION_MARGIN: Final = 30 * SECOND
@@ -139,11 +139,11 @@ class PlannedQueue(ClassQueue):
         for assignment in assignments:
             latency = min(latency, assignment.arrival - now)
         search_time = max(_SETTLING_TIME_PER_SEARCH, latency // _SETTLING_LATENCY_DIVISOR)
-        excess_count: i64 = plan.finder.search_count - _FREE_SEARCH_COUNT
-        self.settling_end = now + int(excess_count * search_time)
+        excess_count = plan.finder.search_count - _FREE_SEARCH_COUNT
+        self.settling_end = now + multiply_time(search_time, excess_count)
         hop_cost = plan.finder.get_hop_cost()
         self.spare_size = plan.spare_size
-        self.min_slack = MIN_SLACK_HOPS * i64(hop_cost)
+        self.min_slack = multiply_time(hop_cost, MIN_SLACK_HOPS)
         self.is_overloaded = plan.is_overloaded
         self.is_complete = plan.is_complete
         self.is_truncated = plan.is_truncated

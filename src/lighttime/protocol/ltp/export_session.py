@@ -59,7 +59,7 @@ from lighttime.protocol.range_vectors import (
     subtract_ranges,
     unite_ranges,
 )
-from lighttime.protocol.timers import round_up
+from lighttime.protocol.timers import multiply_time, round_up
 
 INACTIVITY_TIMEOUT: Final = MINUTE
 # The receiver keeps an incomplete block longer than this, and recognizes more closed sessions.
@@ -472,8 +472,8 @@ class ExportSession(DataSender):
             latency = outbound.find_arrival(start) - start
             if start >= NEVER or start + latency > self.expiry:
                 return limit
-            repair_time = i64(latency) * (2 * _REPAIR_ROUND_COUNT)
-            limit, time = max(1, min(end, self.expiry) - int(repair_time)), end
+            repair_time = multiply_time(latency, 2 * _REPAIR_ROUND_COUNT)
+            limit, time = max(1, min(end, self.expiry) - repair_time), end
         return NEVER
 
     def _repeat_last_repair(self, missing: vec[i64]) -> None:

@@ -13,6 +13,7 @@ from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.routing.quotas import Quota
 from lighttime.protocol.routing.search import RouteSearch, get_node_key
 from lighttime.protocol.routing.window import GraphWindow
+from lighttime.protocol.timers import multiply_time
 
 # Of a relay that other nodes' forecast traffic uses, or that holds unconfirmed copies.
 _RELAY_SHARE: Final = 0.5
@@ -64,7 +65,7 @@ class Route:
         for index, hop in enumerate(self.hops):
             if index + 1 < len(self.hops):
                 # A relay's storage is used again after a custody signal on both of its hops.
-                cycle = 2 * (hop.latency + self.hops[index + 1].latency)
+                cycle = multiply_time(hop.latency + self.hops[index + 1].latency, 2)
                 hop.flow_time = max(hop.byte_time, cycle / (_RELAY_SHARE * hop.storage))
             self.latency += hop.latency
             self.byte_time = max(self.byte_time, hop.flow_time)

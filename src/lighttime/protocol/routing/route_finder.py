@@ -21,6 +21,7 @@ from lighttime.protocol.routing.interface import (
 )
 from lighttime.protocol.routing.route import Route, RouteHop
 from lighttime.protocol.routing.search import RouteSearch, get_node_key
+from lighttime.protocol.timers import multiply_time
 
 # A hop cost applies only if the route arrives this many hop costs before the expiry.
 MIN_SLACK_HOPS: Final = 2
@@ -115,7 +116,7 @@ class RouteFinder:
         route.project_bundle(
             self.now, bundle.encoded_size, self.ready_times, router.loads, self.priority, expiry
         )
-        deadline = min(expiry, router.plan_end) - MIN_SLACK_HOPS * hop_cost
+        deadline = min(expiry, router.plan_end) - multiply_time(hop_cost, MIN_SLACK_HOPS)
         latest_arrival = min(deadline, previous.arrival + hop_cost)
         if route.arrival > latest_arrival or self.add_outages(route, {}):
             self._add_later_windows(route, expiry)
@@ -274,7 +275,7 @@ class RouteFinder:
         deadline = min(expiry, self.router.plan_end)
         while True:
             hop_cost = self.get_hop_cost()
-            latest_arrival = deadline - MIN_SLACK_HOPS * hop_cost
+            latest_arrival = deadline - multiply_time(hop_cost, MIN_SLACK_HOPS)
             if self.now <= latest_arrival or hop_cost == MIN_HOP_COST:
                 route = self._search_loaded(bundle, expiry, hop_cost)
                 if route is None or route.arrival <= latest_arrival or hop_cost == MIN_HOP_COST:
@@ -391,8 +392,8 @@ class RouteFinder:
         risk, window = 0.0, -1
         for hop in route.hops:
             latency_count = _REPAIR_LATENCIES if router.losses[hop.first_row] else 0
-            late_time = max(late_time, hop.departure) + latency_count * hop.latency
-            late_time += 2 * hop.compute_flow_time(size) + _HOP_MARGIN
+            late_time = max(late_time, hop.departure) + multiply_time(hop.latency, latency_count)
+            late_time += multiply_time(hop.compute_flow_time(size), 2) + _HOP_MARGIN
             if late_time > hop.get_pass_end():
                 hop_risk = (late_time - hop.departure) / (hop.get_pass_end() - hop.departure)
                 late_time = hop.end
