@@ -99,3 +99,13 @@ def test_split_at_expiry_makes_the_prefix_sum_exact():
     for sequence in random.sample(range(BUNDLE_COUNT), 100):
         queue.split_at_expiry(holding.get_expiry(sequence))
         assert queue.measure_below(holding.get_expiry(sequence)) == sequence * holding.encoded_size
+
+
+def test_holding_finds_an_index_whatever_it_searched_before():
+    random = Random(0)
+    holding = create_ranges(random, AgentPair([10**6] * 2).agents[0].context)[0].holding
+    while holding.ranges:
+        first = random.randint(-1, BUNDLE_COUNT)
+        for number in (first, first + 1, first - 1, first + 5):
+            assert holding.find_index(number) == sum(item.first < number for item in holding.ranges)
+        holding.remove_range(random.choice(holding.ranges))
