@@ -120,6 +120,19 @@ class ReceivedData(Timer):
         return count_common(previous, ranges)
 
 
+@mypyc_attr(acyclic=True, free_list_len=1)
+class DeliveredSession:
+    """What a closed session keeps to answer a late checkpoint, which repeats the block's fields."""
+
+    def __init__(
+        self, received: vec[i64], next_serial: int, has_ended: bool, answers_probes: bool
+    ) -> None:
+        self.received = received
+        self.next_serial = next_serial  # of a report
+        self.has_ended = has_ended
+        self.answers_probes = answers_probes
+
+
 @mypyc_attr(free_list_len=1)
 class ImportSession(ReceivedData):
     """Collects one block. Its timer detects inactivity."""
@@ -133,7 +146,6 @@ class ImportSession(ReceivedData):
         self._is_reserved = reservation.size > 0
         self.is_delivered = False
         self.is_closed = False
-        self.answers_probes = False  # once closed
         self.reports: list[Report] = []  # unacknowledged
         self.tail_count = 0
         self._last_arrival = 0
@@ -240,10 +252,18 @@ class ImportSession(ReceivedData):
             self._deliver_intact()
             self._end_reservation()
 
-    def reopen(self) -> None:
-        """Prepare a closed session, whose block was delivered, to answer a repeated checkpoint."""
-        self.is_closed = False
-        self._checkpoint_serials = vec[i64]()
+    def summarize_delivery(self) -> DeliveredSession:
+        # A sender with fixed timers does not wait for the answer to a probe.
+        answers_probes = len(self.reports) > 0 or self.hop.policy.uses_probes
+        next_serial = self._first_serial + len(self._lower_bounds)
+        return DeliveredSession(self.received, next_serial, self._has_ended, answers_probes)
+
+    def resume_delivered(self, delivered: DeliveredSession) -> None:
+        """Prepare a new session to answer a repeated checkpoint of the `delivered` one."""
+        self.is_delivered = True
+        self.tail_count = 1
+        self._first_serial = delivered.next_serial
+        self._has_ended = delivered.has_ended
 
     def _has_red_part(self) -> bool:
         return covers_prefix(self.received, self._red_length)

@@ -15,7 +15,12 @@ from lighttime.protocol.ltp.events import (
     SignalReceived,
 )
 from lighttime.protocol.ltp.hop import Hop
-from lighttime.protocol.ltp.import_session import ImportOwner, ImportSession, ReceivedData
+from lighttime.protocol.ltp.import_session import (
+    DeliveredSession,
+    ImportOwner,
+    ImportSession,
+    ReceivedData,
+)
 from lighttime.protocol.ltp.messages import (
     GREEN_END_OF_BLOCK,
     REASON_RETRY_LIMIT,
@@ -57,8 +62,7 @@ class ImportTable(ImportOwner):
         self.buffered: dict[int, BufferedData] = {}
         self._buffer_size: int = hop.context.plan.nodes[hop.context.node].input_buffer_size
         self._buffer_session = 0  # whose data is in the input buffer, if it is in `buffered`
-        # A delivered session is kept, to answer a late probe.
-        self._closed: dict[int, ImportSession | None] = {}
+        self._closed: dict[int, DeliveredSession | None] = {}  # None if it was not delivered
         self._max_closed_session = 0  # a cancelled session is closed too
         self._unrepaired: dict[ImportSession, int] = {}  # with their reservations, oldest first
         self._unrepaired_size = 0
@@ -120,9 +124,7 @@ class ImportTable(ImportOwner):
         if not session.is_delivered:
             self._add_closed(session.session, None)
         elif session.reports or session.tail_count > 1 or self._can_repeat():
-            # A sender with fixed timers does not wait for the answer to a probe.
-            session.answers_probes = len(session.reports) > 0 or self.hop.policy.uses_probes
-            self._add_closed(session.session, session)
+            self._add_closed(session.session, session.summarize_delivery())
 
     def await_repetition(self, session: ImportSession) -> None:
         context = self.hop.context
@@ -203,7 +205,7 @@ class ImportTable(ImportOwner):
             return True
         return hop.round_trip.inbound.has_parallel_links or not hop.policy.uses_probes
 
-    def _add_closed(self, session: int, delivered: ImportSession | None) -> None:
+    def _add_closed(self, session: int, delivered: DeliveredSession | None) -> None:
         self._max_closed_session = max(self._max_closed_session, session)
         self._closed[session] = delivered
         if len(self._closed) > CLOSED_SESSION_LIMIT:
@@ -240,7 +242,8 @@ class ImportTable(ImportOwner):
             if tail.type != GREEN_END_OF_BLOCK:  # the sender has missed every cancellation
                 self.cancellations.send_cancellation(batch.session, REASON_RETRY_LIMIT)
         elif delivered.answers_probes:
-            self.sessions.add_session(batch.session, delivered)
-            delivered.reopen()
-            delivered.record_activity(arrival, tail, batch.ranges[-1])
+            receiver = ImportSession(self, Reservation(batch.session, 0), delivered.received)
+            receiver.resume_delivered(delivered)
+            self.sessions.add_session(batch.session, receiver)
+            receiver.record_activity(arrival, tail, batch.ranges[-1])
         return count_members(batch.ranges)
