@@ -336,6 +336,11 @@ class Plan:
         return sorted({node.storage_bytes for node in self.nodes}, reverse=True)
 
     @cached_property
+    def bundle_capacities(self) -> list[int]:
+        """The distinct values of `Node.bundle_capacity`, ascending."""
+        return sorted({node.bundle_capacity for node in self.nodes})
+
+    @cached_property
     def min_permanent_duration(self) -> int:
         """90% of the time from the first contact to the last; `end` includes idle time too."""
         span = self.contacts.end.max(initial=0) - self.contacts.start.min(initial=self.end)

@@ -39,7 +39,6 @@ from lighttime.protocol.forwarding.planned_queue import (
 from lighttime.protocol.forwarding.product_selection import ProductSelection
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import ClassPlan
-from lighttime.protocol.routing.graph import STORAGE
 from lighttime.protocol.routing.holds import DAMPING_DEPTH, LoopDamper, find_release_time
 from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import Outage
@@ -86,8 +85,9 @@ class ClassForwarder(Forwarder):
         self.outages = router.outages
         self._queues: dict[int, PlannedQueue] = {}  # by `_get_key`
         self._last_queue: PlannedQueue | None = None
-        capacities = routing.tables["nodes"][STORAGE, : len(routing.plan.nodes)]
-        self._capacities: list[int] = sorted(set(capacities.tolist()))
+        # The list has up to an item per node, so a node's state does not refer to it.
+        self._min_capacity: int = routing.plan.bundle_capacities[0]
+        self._capacity_count = len(routing.plan.bundle_capacities)
         self._prune_count = _MIN_PRUNE_COUNT
         self._schedule = PlanSchedule(0)
         self._wake_up = _WakeUp()
@@ -338,11 +338,11 @@ class ClassForwarder(Forwarder):
 
     def _get_key(self, bundle_range: BundleRange, visited: int, may_return: bool) -> int:
         """Return a key that is equal for bundles which may use the same links and relays."""
-        holding, capacities = bundle_range.holding, self._capacities
+        holding = bundle_range.holding
         key = holding.traffic_class << 16 | (visited + 1) << 1 | int(may_return)
-        variant = self._balanced.policies.get_index(holding.header) * (len(capacities) + 1)
-        if holding.charge > capacities[0]:
-            variant += bisect_left(capacities, holding.charge)
+        variant = self._balanced.policies.get_index(holding.header) * (self._capacity_count + 1)
+        if holding.charge > self._min_capacity:
+            variant += bisect_left(self.context.plan.bundle_capacities, holding.charge)
         if bundle_range.lead_time:  # relative deadlines within a factor of two
             deadline = holding.first_expiry - holding.header.origin - bundle_range.lead_time
             variant |= (deadline.bit_length() + 1) << 16
