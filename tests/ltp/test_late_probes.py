@@ -15,3 +15,9 @@ def test_checkpoint_of_a_delivered_and_acknowledged_block_is_answered():
     receiver.finish_event()
     assert len(receiver.list_segments(REPORT)) == report_count + 1
     assert len(receiver.deliveries) == 1
+    run_until(receiver, 200)
+    receiver.receive_batch(0, receiver.context.now, checkpoint)
+    receiver.finish_event()
+    serials = [batch.tail.serial for batch in filter(has_type(REPORT), receiver.sent)]
+    assert len(serials) == len(set(serials)) == report_count + 2
+    assert len(receiver.deliveries) == 1
