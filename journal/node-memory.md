@@ -137,6 +137,25 @@ sample routes, and about 1 s each for imports, the row order, the flows, the act
 A scan for excess CSV columns, the sort of rows and `Plan.find_links` are now faster. Loading and planning took 17.0 instead of 18.5 CPU seconds
 in one simultaneous pair of runs, and the template takes part of that gain back.
 
+## Writers of a global checkpoint
+
+**Problem.** With [global checkpoints](global-checkpoints.md), the peak of a `multihomed` week rose from 11.6 to 15.4 GB. Samples 8 s apart showed only 7 GB in a day,
+so we first suspected the audit's workers, which hold about 0.2 GB each. Samples 30 ms apart found the cause: all nodes write at once,
+and each then holds its log segment, the pickler's memo and newly copied pages.
+
+| Rise of the anonymous memory per node during a checkpoint, MB | All at once | Three writers per core, at least 48 (chosen) |
+|---|---|---|
+| `constellation`: 200 nodes on day 1; 1,000 nodes in hour 4 | 3.6 | 0.2 |
+| `sensors`, 1,000 nodes | 2.0 | 0.3 |
+
+A pipe holds the permits. With a file lock per group of nodes, one paused node would block its group, and `status` would name the wrong one. Releasing
+the log segment earlier would have left the 2.8 MB of the pickling.
+
+**Growth with plan time.** The live state of 60 nodes of four families grew by 20 to 50 kB per node and day late in a week. The largest part was the blocks of
+delivered sessions, of which 256 per neighbor are kept for late probes. A closed session now drops its block. The other growing parts that were read are bounded caches.
+With 200 nodes of `constellation`, a node's private memory was 7.7 MB on day 1, and 9.7 MB on day 3. Of that, 3.7 MB are copied pages of the template, and about 2.2 MB live state.
+Interned strings account for 1 MB of those pages; allocating them together was not tried.
+
 ## What binds
 
 A terminal copies about 500 inherited pages again after each discard, for counts of objects that are spread over the heap.
@@ -144,4 +163,4 @@ Only an allocator that keeps those together would reduce that. `constellation` s
 releases the state of a neighbor. That state has counters and estimates on which results depend, so releasing it needs a compact record in
 each of its components.
 
-Two costs still grow with the square of the node count: a pass of the coordinator visits every node, and a route search clears 16 B per node.
+One cost still grows with the square of the node count: a pass of the coordinator visits every node.
