@@ -29,3 +29,15 @@ def test_volume_uses_the_earliest_route_if_the_cheapest_is_late(expiry, has_volu
     volumes = measure_volumes(40, [expiry])
     assert volumes == measure_volumes(0, [expiry])
     assert (volumes[0] > 0) == has_volume
+
+
+@pytest.mark.parametrize(("now", "end", "horizon"), [(0, 9999, 640), (105, 9999, 750), (0, 640, 0)])
+def test_horizon_is_the_start_of_the_65th_window_of_all_links(now, end, horizon):
+    contacts = [("a", "bc"[index % 2], 10 * index, 10 * index + 5) for index in range(100)]
+    run_config = make_run_config([*contacts, ("b", "c", 0, 9999)], nodes=[*"abc"])
+    plan, tables = run_config.plan, run_config.routing_tables
+    router = BalancedRouter(RouterContext(plan, run_config.settings, tables, 0, {}))
+    capacity = OutboundCapacity(router, 2)
+    capacity.load_windows(now * SECOND, end * SECOND)
+    assert capacity.horizon == (horizon * SECOND or NEVER)
+    assert capacity.find_horizon(now * SECOND, end * SECOND) == capacity.horizon

@@ -12,6 +12,7 @@ from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
 
 # The selection is repeated when 1/n of its bytes can have left, so each range is examined n times.
 _SELECTIONS_PER_BACKLOG: Final = 32
+_SELECTIONS_PER_HORIZON: Final = 32  # of a node with too many windows to prove any excess
 
 
 class _Product:
@@ -129,6 +130,11 @@ class ProductSelection:
         capacity = self._capacity
         products = _list_products(self.held.list_ranges() + queued, plan_end)
         end = products[-1].expiry if products else now
+        horizon = capacity.find_horizon(now, end)
+        if products and horizon < products[0].expiry:  # the bound proves nothing beyond it
+            self._min_time = now + max(SECOND, (horizon - now) // _SELECTIONS_PER_HORIZON)
+            self.time = NEVER
+            return []
         capacity.load_windows(now, end)
         step = sum([product.size for product in products]) // _SELECTIONS_PER_BACKLOG
         self._min_time = max(now + SECOND, min(end, capacity.find_send_time(step)))

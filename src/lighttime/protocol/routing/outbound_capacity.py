@@ -2,6 +2,8 @@
 
 from typing import Final
 
+import numpy as np
+
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.ltp.copies import count_copies
 from lighttime.protocol.routing import graph
@@ -71,24 +73,29 @@ class OutboundCapacity:
         self._links: list[list[_OutboundWindow]] = []  # the windows with a route, the latest first
         self.horizon = NEVER  # the start of the first window that is not examined
 
+    def find_horizon(self, now: int, end: int) -> int:
+        """Return the `horizon` that `load_windows` would set, without its searches."""
+        return self._list_windows(now, end)[1]
+
+    def _list_windows(self, now: int, end: int) -> tuple[list[int], int]:
+        """Return the first windows in `now:end`, by start, and the start of the next one."""
+        search, node = self._router.search, self._router.node
+        links = search.nodes[graph.LINK_OFFSET, node : node + 2]
+        first, last = search.links[graph.WINDOW_OFFSET, links].tolist()
+        windows = search.windows[:, first:last]
+        found = np.flatnonzero((windows[graph.END] > now) & (windows[graph.START] < end))
+        starts = windows[graph.START, found]
+        order = starts.argsort(kind="stable")
+        horizon = starts.item(order[_MAX_WINDOW_COUNT]) if len(order) > _MAX_WINDOW_COUNT else NEVER
+        return (first + found[order[:_MAX_WINDOW_COUNT]]).tolist(), horizon
+
     def load_windows(self, now: int, end: int) -> None:
         """Examine the first windows in `now:end`."""
-        router, search = self._router, self._router.search
-        found: list[tuple[int, int]] = []
-        first_link: int = search.nodes.item(graph.LINK_OFFSET, router.node)
-        for link in range(first_link, search.nodes.item(graph.LINK_OFFSET, router.node + 1)):
-            first: int = search.links.item(graph.WINDOW_OFFSET, link)
-            last: int = search.links.item(graph.WINDOW_OFFSET, link + 1)
-            first += int(search.windows[graph.END, first:last].searchsorted(now, "right"))
-            last = min(last, first + _MAX_WINDOW_COUNT + 1)
-            starts: list[int] = search.windows[graph.START, first:last].tolist()
-            found += [(start, first + index) for index, start in enumerate(starts) if start < end]
-        found.sort()
-        self.horizon = found[_MAX_WINDOW_COUNT][0] if len(found) > _MAX_WINDOW_COUNT else NEVER
+        indexes, self.horizon = self._list_windows(now, end)
         self._windows = {
             index: self._windows.get(index)
-            or _OutboundWindow(router, index, self._destination, now)
-            for _, index in found[:_MAX_WINDOW_COUNT]
+            or _OutboundWindow(self._router, index, self._destination, now)
+            for index in indexes
         }
         links: dict[int, list[_OutboundWindow]] = {}
         for window in self._windows.values():
