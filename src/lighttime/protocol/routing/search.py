@@ -69,7 +69,8 @@ class SearchTables:
         self.nodes = view_read_only(tables["nodes"])
         self.outbound = view_read_only(tables["outbound"])
         self.inbound = view_read_only(tables["inbound"])
-        self.scratch = np.full(3 * self.nodes.shape[1], -1, dtype=np.int64)
+        self.scratch = np.zeros(3 * self.nodes.shape[1], dtype=np.int64)
+        self.scratch[self.nodes.shape[1] :] = -1  # the route's part takes memory only once written
         # Their items are read without a call into NumPy.
         self.route_windows = self.scratch.data
         self.starts = self.windows[graph.START].data
