@@ -16,7 +16,7 @@ row shared one core at the same time. Seed 7 was used for development, and no fi
 | The same, 4.8 h (seed 24) | 154 | | 72 | 2.14 |
 | `mars-relay`, 4.8 h (seed 24) | 162 | | 77 | 2.09 |
 
-The margin is within the noise: three Halcyon pairs of one build, run one after another, gave 1.85, 2.87 and 2.14. A tenth of a 72-minute trial is
+The margin is within the noise: three Halcyon pairs before the third group below (seed 7), run one after another, gave 1.85, 2.87 and 2.14. A tenth of a 72-minute trial is
 the garbage collector, mostly to free the nodes at the end. The 4.8 hours of `multihomed` peaked at 1.0 GB instead of 2.1.
 
 ## Each group of changes
@@ -55,7 +55,7 @@ Whole audited commands on 40 node processes and four cores, with 0.82 to 0.86 TB
 | Wall time on shared cores, s | 156, 129, 119 | 63, 68, 34 | 1.9 to 3.5 |
 
 An in-process trial of 1.1 TB took 11 s instead of 135 s before these changes (seed 7), because of [series](transfer-sizes.md#ranges-that-span-fragments). The ledger's records per
-fragment remain, since a record has one offset. Writing them takes the nodes under 1% of the CPU time, but the launcher, the export and the audit take half.
+fragment remain, since a record has one offset. Writing them takes the nodes about 1% of the CPU time, but the launcher, the export and the audit take half.
 
 ## A trial of a long campaign
 
