@@ -1,0 +1,1 @@
+"""Opens the runs of earlier releases. See docs/internals/verification.md."""
