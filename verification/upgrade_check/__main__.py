@@ -23,6 +23,9 @@ def list_cases():
     for state, is_paced, host_count in product(STATES, [True, False], [0, 2, 3]):
         name = f"{state}-{'paced' if is_paced else 'unpaced'}-{host_count}"
         cases[name] = partial(check_run, state=state, is_paced=is_paced, host_count=host_count)
+    for host_count, recovery in [(0, "stop"), (3, "stop"), (3, "rebuild"), (3, "lose-host")]:
+        name = f"interrupted-paced-{host_count}"
+        cases[f"{name}-{recovery}"] = partial(cases[name], recovery=recovery)
     for state in ("interrupted", "finished"):
         for name, check in (("tune", check_tuning), ("sweep", check_sweep)):
             cases[f"{state}-{name}"] = partial(check, is_interrupted=state == "interrupted")

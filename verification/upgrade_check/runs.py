@@ -1,6 +1,7 @@
 """Makes a run with an earlier release, and opens it with the current one."""
 
 import json
+import shutil
 import struct
 from collections import Counter
 from pathlib import Path
@@ -107,8 +108,14 @@ def make_run(workspace, program, state, is_paced, host_count):
         workspace.terminate_daemons()
 
 
-def continue_paced_run(workspace):
-    launcher = workspace.start_command(CURRENT_PROGRAM, "resume", "run")
+def continue_paced_run(workspace, recovery):
+    if recovery == "stop":
+        workspace.run_command(CURRENT_PROGRAM, "stop", "run")
+        return
+    if recovery == "rebuild":
+        shutil.rmtree("run")
+    options = () if recovery == "resume" else ("--hosts", "hosts.toml")
+    launcher = workspace.start_command(CURRENT_PROGRAM, "resume", "run", *options)
     workspace.wait_for_plan_time(CURRENT_PROGRAM, launcher, 1)
     send_files(workspace, CURRENT_PROGRAM)
     receive_files(workspace, CURRENT_PROGRAM, "earth", 2)
@@ -143,7 +150,8 @@ def check_analyses(workspace, statuses):
     workspace.run_command(run, "whatif", "run", "options.toml", "--out", "compared", *sampling)
 
 
-def check_run(workspace, program, state, is_paced, host_count):
+def check_run(workspace, program, state, is_paced, host_count, recovery="resume"):
+    """The other values of `recovery` are `stop`, `rebuild` and `lose-host`."""
     flow_count, flow_size = scenario.write_scenario(120 if is_paced else 4)
     if is_paced:
         write_files(workspace.directory.name)
@@ -153,17 +161,18 @@ def check_run(workspace, program, state, is_paced, host_count):
     assert summary_path.exists() == has_ended, "the run ended before its interruption"
     old_summary = json.loads(summary_path.read_text()) if has_ended else None
     if host_count:
-        workspace.start_daemons([CURRENT_PROGRAM] * host_count)
+        workspace.start_daemons([CURRENT_PROGRAM] * (host_count - (recovery == "lose-host")))
     old_state = workspace.get_status(CURRENT_PROGRAM)["state"]
     assert (old_state == state) if has_ended else (old_state not in ("finished", "stopped")), (
         f"the state of a {state} run is {old_state}"
     )
+    has_finished = state != "stopped" and recovery != "stop"
     statuses = (0, 1) if state == "stopped" and not is_paced else (0,)
     if is_paced and not has_ended:
-        continue_paced_run(workspace)
+        continue_paced_run(workspace, recovery)
     workspace.run_command(CURRENT_PROGRAM, "resume", "run", statuses=statuses)
     if is_paced:
-        check_client_files(workspace, state != "stopped")
+        check_client_files(workspace, has_finished)
     check_analyses(workspace, statuses)
 
     run = lighttime.open_run("run")
@@ -173,7 +182,7 @@ def check_run(workspace, program, state, is_paced, host_count):
     assert run.read_records("accept")["count"].sum() and len(run.read_passes()) and count_packets()
     if old_summary:
         assert summary.bytes.accepted == old_summary["bytes"]["accepted"]
-    if state != "stopped":
+    if has_finished:
         assert summary.bundles.accepted == flow_count + len(files), summary.bundles
         assert summary.bytes.accepted == flow_size + sum(len(data) for _, data in files)
         flows = [flow for flow in summary.flows if flow.name in ("science", "commands")]

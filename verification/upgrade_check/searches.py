@@ -22,7 +22,7 @@ def make_directory(workspace, program, arguments, is_interrupted):
 
 def check_tuning(workspace, program, is_interrupted):
     scenario.write_scenario(1200)
-    arguments = ("tune", "scenario", "--budget", "3min", "--jobs", 1)
+    arguments = ("tune", "scenario", "--duration", "1h", "--jobs", 1)
     replay = ("run", "scenario", "--settings", "old/settings.toml", "--require-delivery")
     make_directory(workspace, program, arguments, is_interrupted)
     if not is_interrupted:
