@@ -61,8 +61,9 @@ def _reach_daemon(client: DaemonClient, key: bytes) -> Machine | DaemonProblem:
         return client.describe_machine()
     except AuthenticationError:
         return DaemonProblem(
-            f"host {entry.name}: its daemon has a different cluster key; set `key_file` to that "
-            "key or, if it is lost, end the daemon with SIGTERM so that one with this key can start"
+            f"host {entry.name}: its daemon has a different cluster key, or is lighttime 0.1.0; "
+            "set `key_file` to that key, or end the daemon with SIGTERM so that one with this key "
+            "and version can start"
         )
     except OSError as error:
         return DaemonProblem(
