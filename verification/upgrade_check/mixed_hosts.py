@@ -9,7 +9,7 @@ from verification.upgrade_check.workspace import CURRENT_PROGRAM
 def check_mixed_hosts(workspace, program):
     scenario.write_scenario(1200)
     workspace.start_daemons([CURRENT_PROGRAM, program])
-    for index, launcher in enumerate([CURRENT_PROGRAM, program]):
-        arguments = ("run", "scenario", "--out", f"run-{index}", "--hosts", "hosts.toml")
-        output = workspace.run_command(launcher, *arguments, statuses=(2,))
-        assert re.search("install the same|version", output), output
+    arguments = ("run", "scenario", "--hosts", "hosts.toml", "--out")
+    workspace.run_command(program, *arguments, "old", statuses=(2,))
+    output = workspace.run_command(CURRENT_PROGRAM, *arguments, "current", statuses=(2,))
+    assert re.search(r"host b: .* is lighttime \d", output), output
