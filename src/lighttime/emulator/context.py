@@ -1,5 +1,6 @@
 """What a host daemon gives to its node processes and its coordinator."""
 
+import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -30,6 +31,7 @@ STATUS_STOP: Final = 10  # 1 makes the node close its ledger at its current time
 STATUS_PROGRESS_TIME: Final = 11
 # The parts of stores and checkpoints that were verified or copied since the node's fork.
 STATUS_STEP_COUNT: Final = 12
+STATUS_LOG_VERSION: Final = 13  # changes after each write of the host's command log
 STATUS_CREATION_TIME: Final = 14  # the latest of the bundles that the node recovered
 STATUS_MISS_COUNT: Final = 15  # `LedgerWriter.miss_count`, since the node last started
 STATUS_WIDTH: Final = 16
@@ -75,6 +77,7 @@ class NodeContext:
     run_id: str = ""
     epoch: int = 0
     has_left_fast_forward: bool = False  # any paced run: its clock has started, or may at any time
+    host_directory: Path = Path(os.devnull)  # has the command log; the default has none
 
 
 @dataclass(frozen=True)
@@ -91,3 +94,4 @@ class CoordinatorContext:
     can_roll_back: Callable[[], bool]
     writes_checkpoints: bool = False
     reached_time: int = 0  # by all nodes of the host before a rollback
+    host_directory: Path = Path(os.devnull)  # as in `NodeContext`

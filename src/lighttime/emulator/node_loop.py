@@ -5,6 +5,7 @@ from collections.abc import Callable
 from time import monotonic
 from typing import Final
 
+from lighttime.emulator.command_reader import CommandReader
 from lighttime.emulator.context import (
     PHASE_FINISHED,
     PHASE_RUNNING,
@@ -38,6 +39,7 @@ class NodeLoop:
         self.after_events: Callable[[], None] | None = None
         self.before_close: Callable[[], None] | None = None  # at the closing time
         self._context = context
+        self._commands = CommandReader(context.host_directory, context.status)
         self._sync = sync
         self._status = status
         self._plan_end: int = run_config.plan.end
@@ -134,12 +136,20 @@ class NodeLoop:
         safe_time = clock.safe_time
         self._sync.read_input()
         self._pacer.origin = self._status.row[STATUS_WALL_ORIGIN]
-        self._pacer.update_wall_time()
+        self._update_wall_time()
         if clock.safe_time > safe_time:
             self._refresh_time = self._pacer.admission_time
 
-    def _find_client_time(self) -> int:
+    def _update_wall_time(self) -> None:
+        if self._commands.refresh_log():
+            self._load_commands()
         self._pacer.update_wall_time()
+
+    def _load_commands(self) -> None:
+        """Obey the command log, before the node runs another event."""
+
+    def _find_client_time(self) -> int:
+        self._update_wall_time()
         limit = min(self._sync.clock.safe_time, self._sync.inbox.get_next_time()) - 1
         return max(self.node.now, min(self._pacer.wall_time, min(limit, self._plan_end)))
 

@@ -126,6 +126,7 @@ class HostServices:
                 run_id=self._layout.run_id,
                 epoch=self._layout.epoch,
                 has_left_fast_forward=self._has_left_fast_forward(),
+                host_directory=self._state.directory,
             )
         )
 
@@ -160,6 +161,7 @@ class HostServices:
             can_roll_back=self.can_roll_back,
             writes_checkpoints=self._checkpoints.codec is not None,
             reached_time=min(status.plan_time for status in statuses),
+            host_directory=self._state.directory,
         )
         retain_freed_memory()
         Coordinator(context).schedule_nodes()
