@@ -29,6 +29,7 @@ COMPILED_PATTERNS = [
     "ledger/schema.py",
     "ledger/writer.py",
     "protocol/**/*.py",
+    "scenario/pace.py",
     *(
         f"store/{name}.py"
         for name in ["disk", "extents", "payload_buffer", "payload_file", "pieces"]
@@ -42,6 +43,7 @@ COMPILED_PATTERNS = [
             "channel",
             "client_submissions",
             "client_upload",
+            "command_reader",
             "committer",
             "deferred_commits",
             "flow_submissions",

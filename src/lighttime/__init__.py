@@ -12,6 +12,9 @@ if TYPE_CHECKING:
     from lighttime.api import resume_run as resume_run
     from lighttime.api import run_scenario as run_scenario
     from lighttime.api import stop_run as stop_run
+    from lighttime.cluster.launch.control import continue_run as continue_run
+    from lighttime.cluster.launch.control import pause_run as pause_run
+    from lighttime.cluster.launch.control import set_run_speed as set_run_speed
     from lighttime.cluster.manifest import RunError as RunError
     from lighttime.plan.errors import InputError as InputError
     from lighttime.scenario.in_memory import apply_changes as apply_changes
@@ -42,12 +45,15 @@ else:
         "build_scenario": "scenario.in_memory",
         "calibrate_scenario": "tuner.calibration.execution",
         "compare_options": "tuner.whatif.execution",
+        "continue_run": "cluster.launch.control",
         "load_scenario": "scenario.loader",
         "open_run": "api",
+        "pause_run": "cluster.launch.control",
         "plan_passes": "tuner.passes.execution",
         "resume_run": "api",
         "run_scenario": "api",
         "save_scenario": "scenario.in_memory",
+        "set_run_speed": "cluster.launch.control",
         "stop_run": "api",
         "sweep_scenario": "tuner.sweep.execution",
         "tune_scenario": "tuner.tuning",

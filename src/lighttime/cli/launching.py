@@ -16,7 +16,8 @@ from lighttime.cluster.local.stack_dumps import enable_stack_dumps
 from lighttime.cluster.manifest import MANIFEST_NAME, RunError, read_manifest
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.file_system import describe_error
-from lighttime.plan.units import describe_duration
+from lighttime.plan.units import describe_duration, format_count
+from lighttime.scenario.commands import read_commands
 from lighttime.store.errors import DiskFullError
 
 EXIT_INCOMPLETE: Final = 1
@@ -59,7 +60,9 @@ def launch_and_report(
     speed = manifest.layout.speed
     if speed is not None:
         max_lag_ms = max(node.max_lag for node in manifest.closed_nodes) / MILLISECOND
-        typer.echo(f"Paced at {speed:g}x; nodes lagged by at most {max_lag_ms:,.1f} ms.")
+        command_count = len(read_commands(run_directory))
+        commands = f", then {format_count(command_count, 'command')}" if command_count else ""
+        typer.echo(f"Paced at {speed:g}x{commands}; nodes lagged by at most {max_lag_ms:,.1f} ms.")
     if any(node.error_count for node in manifest.closed_nodes):
         log_directory = run_directory / "logs"
         typer.echo(f"warning: nodes were restarted after errors; see {log_directory}", err=True)

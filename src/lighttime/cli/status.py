@@ -16,7 +16,7 @@ from lighttime.cluster.launch.status import (
 )
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
-from lighttime.plan.units import describe_duration, describe_size
+from lighttime.plan.units import describe_duration, describe_size, format_count
 
 MAX_ROW_COUNT: Final = 30
 
@@ -35,6 +35,9 @@ def _format_node_table(nodes: list[NodeReport]) -> list[str]:
 
 def format_status(status: RunStatus, run_directory: Path) -> str:
     lines = [f"{status.state}: {status.describe_progress()}; {status.payload_mode} payloads"]
+    if status.command_count:
+        commands = format_count(status.command_count, "command")
+        lines.append(f"speed {status.speed:g}x after {commands}")
     lines += [f"waiting for {stall_cause}" for stall_cause in status.waiting_for[:MAX_ROW_COUNT]]
     lines += [f"lagging: {mirror}" for mirror in status.lagging_mirrors[:MAX_ROW_COUNT]]
     dead_nodes = [node for node in status.nodes if node.last_exit_cause]

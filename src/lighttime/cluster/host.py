@@ -1,6 +1,7 @@
 """The operations of a launcher on one host of a run. All of them are idempotent."""
 
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Protocol
 
@@ -9,7 +10,9 @@ import msgspec
 from lighttime.cluster.local.host_state import NodeStatus
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
+from lighttime.emulator.context import PHASE_RUNNING
 from lighttime.emulator.mirror.status import MirrorStatus
+from lighttime.scenario.pace import PaceSegment
 
 
 class HostStatus(msgspec.Struct):
@@ -36,6 +39,9 @@ class HostStatus(msgspec.Struct):
     # this duration instead of a timestamp, so their clocks need not agree.
     elapsed_time: int | None = None
     sample_time: int = 0  # `time.monotonic_ns()` of the process that holds this status
+    command_count: int = 0
+    pace: PaceSegment | None = None  # the last one of a paced run's commands
+    is_held: bool = False  # its clock waits for an undecided command
     # By node: its step count and its own plan time. In `nodes`, a snapshot hides a rollback.
     progress: dict[int, tuple[int, int]] = {}
     stall_time: int = 0  # wall nanoseconds since any of its nodes made progress
@@ -45,10 +51,23 @@ class HostStatus(msgspec.Struct):
     failure: str = ""
     connection_error: str = ""  # if set, the host did not answer and the other fields are unknown
 
+    def is_idle_in_pause(self) -> bool:
+        """Return whether all its nodes run, and have reached the plan time of a pause."""
+        pace = self.pace
+        if pace is None or not pace.is_paused or self.elapsed_time is None:
+            return False
+        return all(n.phase == PHASE_RUNNING and n.plan_time >= pace.plan_time for n in self.nodes)
+
     def get_elapsed_time(self) -> int | None:
         if self.elapsed_time is None:
             return None
         return self.elapsed_time + time.monotonic_ns() - self.sample_time
+
+
+def find_latest_pace(statuses: Iterable[HostStatus], speed: float) -> PaceSegment:
+    """`speed` is the initial one."""
+    status = max(statuses, key=lambda item: item.command_count, default=HostStatus())
+    return status.pace or PaceSegment(speed)
 
 
 class Host(Protocol):

@@ -2,7 +2,7 @@
 
 from collections import deque
 from secrets import randbits
-from time import monotonic_ns, time_ns
+from time import time_ns
 from typing import Final
 
 from lighttime.emulator.client_fragments import FragmentSizer
@@ -16,7 +16,7 @@ from lighttime.emulator.client_protocol import (
     describe_oversized_payload,
 )
 from lighttime.emulator.client_upload import StagedBatch, StagedSubmission
-from lighttime.emulator.context import STATUS_WALL_ORIGIN, NodeContext
+from lighttime.emulator.context import NodeContext
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.ledger.schema import CLIENT_STREAM, QUEUED_NEW, REFUSED_STORAGE, STATE_NO_ROUTE
 from lighttime.plan.constants import SECOND
@@ -62,7 +62,8 @@ class ClientSubmissions:
         self._node_loop = node_loop
         self._dispatch = dispatch
         self._node_name = self._plan.nodes[context.node].name
-        self._last_creation_time = -1
+        # During a pause, the clock does not pass the creation times from before a restart.
+        self._last_creation_time = node_loop.node.last_creation_time
         self._fragment_sizer = FragmentSizer(context.run_config, context.node)
         self._uploads: dict[object, StagedSubmission] = {}  # by connection
         self._used_streams: set[int] = set()
@@ -345,9 +346,7 @@ class ClientSubmissions:
         The clock of a node that has just restarted is still at its last commit. The wall clock
         keeps that delay from shortening the lifetime.
         """
-        context = self._context
-        elapsed = monotonic_ns() - context.status[STATUS_WALL_ORIGIN]
-        wall_time = min(int(elapsed * (context.run_config.speed or 0)), self._plan.end)
+        wall_time = min(self._node_loop.wall_time, self._plan.end)
         time = max(self._node_loop.node.now, min(wall_time, self._dispatch.admission_time))
         self._last_creation_time = max(time, self._last_creation_time + 1)
         return self._last_creation_time

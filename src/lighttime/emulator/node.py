@@ -26,6 +26,7 @@ from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.messages import Batch, is_passive
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.timers import CallbackTimer, Scheduler, Timer
+from lighttime.scenario.pace import Pace
 from lighttime.scenario.run_config import PlanRevision, RunConfig
 from lighttime.scenario.timeline import Timeline
 from lighttime.store.interface import PayloadRange, Recovery, Store
@@ -79,6 +80,7 @@ class EmulatedNode(ChannelOutput):
         self.burst_observer: Callable[[int, Burst], None] | None = None
         self.timeline = Timeline(run_config)
         self._speed: float = run_config.speed or 0.0
+        self.pace: Pace | None = None  # set once the clock runs
         self._processing_delay: int = run_config.settings.processing_delay
         self._inbox = Scheduler(0)  # of `InboundFrame`
         self._passive_inbox = Scheduler(0)  # a paced run measures their delay, so it has none
@@ -441,8 +443,11 @@ class EmulatedNode(ChannelOutput):
         if is_up and arrival + self._processing_delay > self._last_crash_time:
             redundant_size = self.agent.receive_batch(peer, link, arrival, frame.batch)
             wall_delay = 0
-            if self._speed:
-                wall_delay = int((arrival - end) / self._speed) + self.lag - frame.sender_lag
+            if (pace := self.pace) is not None:
+                wall_delay = pace.compute_running_time(arrival) - pace.compute_running_time(end)
+                wall_delay += self.lag - frame.sender_lag
+            elif self._speed:
+                wall_delay = int((arrival - end) / self._speed)
             self._ledger.record_reception(
                 self.now,
                 link,

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
-from time import monotonic
+from time import monotonic, monotonic_ns
 from typing import Final
 
 from lighttime.emulator.command_reader import CommandReader
@@ -12,6 +12,7 @@ from lighttime.emulator.context import (
     STATUS_LAG,
     STATUS_MAX_LAG,
     STATUS_PLAN_TIME,
+    STATUS_PROGRESS_TIME,
     STATUS_STOP,
     STATUS_WALL_ORIGIN,
     NodeContext,
@@ -44,6 +45,7 @@ class NodeLoop:
         self._status = status
         self._plan_end: int = run_config.plan.end
         self._pacer = Pacer(run_config.speed, context.node, len(run_config.plan.nodes))
+        self._pacer.load_log(self._commands.log)
         self._earliest_send_time = 0
         self._held_messages: deque[tuple[int, OutboundMessage]] = deque()  # with their tickets
         self._held_size = 0
@@ -56,6 +58,11 @@ class NodeLoop:
     @property
     def node(self) -> EmulatedNode:
         return self._sync.node
+
+    @property
+    def wall_time(self) -> int:
+        """The plan time that the clock had reached when the current client request began."""
+        return self._pacer.wall_time
 
     def limit_transmissions(self) -> None:
         """After a recovery from the store, send nothing that a neighbor could no longer accept."""
@@ -135,15 +142,17 @@ class NodeLoop:
         clock = self._sync.clock
         safe_time = clock.safe_time
         self._sync.read_input()
-        self._pacer.origin = self._status.row[STATUS_WALL_ORIGIN]
         self._update_wall_time()
         if clock.safe_time > safe_time:
             self._refresh_time = self._pacer.admission_time
 
     def _update_wall_time(self) -> None:
+        self._pacer.origin = self._status.row[STATUS_WALL_ORIGIN]
+        sample_time = monotonic_ns()  # if the log has no hold yet, its writer samples a later time
         if self._commands.refresh_log():
+            self._pacer.load_log(self._commands.log)
             self._load_commands()
-        self._pacer.update_wall_time()
+        self._pacer.update_wall_time(sample_time)
 
     def _load_commands(self) -> None:
         """Obey the command log, before the node runs another event."""
@@ -174,6 +183,7 @@ class NodeLoop:
         if sync.is_blocked() or self._held_size > MAX_HELD_BYTES:
             return False
         limit = min(self._plan_end, self._pacer.wall_time)
+        node.pace = self._pacer.pace
         event_count = size = 0
         while event_count < MAX_STEP_EVENTS and size < MAX_STEP_BYTES and not node.has_crashed:
             time = sync.inbox.get_next_time()
@@ -228,7 +238,8 @@ class NodeLoop:
         if self._held_messages:
             bound = min(bound, self._held_messages[0][1].emission_time)
         wake_time = max(safe_time, min(event_time, self._plan_end))
-        if safe_time < admission_time != self._refresh_time:
+        is_before_pause = self._pacer.is_paused and safe_time <= self._pacer.wall_time
+        if is_before_pause or safe_time < admission_time != self._refresh_time:
             wake_time = safe_time  # so that the clock of an idle node can follow the wall clock
         sync.report_times(bound, wake_time if safe_time <= self._plan_end else NEVER)
 
@@ -288,3 +299,5 @@ class NodeLoop:
         row[STATUS_LAG] = self.node.lag
         row[STATUS_MAX_LAG] = max(row[STATUS_MAX_LAG], self.node.committer.max_lag)
         self._status.write_status(min(self._plan_end, self._pacer.wall_time))
+        if self._pacer.is_paused and row[STATUS_PLAN_TIME] >= self._pacer.wall_time:
+            row[STATUS_PROGRESS_TIME] = monotonic_ns()  # a pause is no stall

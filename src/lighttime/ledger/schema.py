@@ -55,7 +55,8 @@ TRANSMIT: Final = 17
 # Surviving segments of the TRANSMIT record (`link`, `start`), of `size` bytes in all. The first
 # began at `first_start`; the last ended at `end` and arrived at `arrival`. `redundant_size` is
 # the block data among them that the node already had. In a paced run `wall_delay` is the wall time
-# in nanoseconds from departure to arrival, else 0. Not part of the digest: it depends on batching.
+# in nanoseconds from departure to arrival, without pauses, else 0. Not part of the digest: it
+# depends on batching.
 RECEIVE: Final = 18
 # An LTP report answered a checkpoint after `round_trip`, where the plan predicts `expected`.
 # `missing_size` of the `scope_size` bytes that it covers were not received.

@@ -31,7 +31,6 @@ class CommandLog(msgspec.Struct, frozen=True, omit_defaults=True):
     commands: tuple[Command, ...] = ()
     # While the next command is undecided, the `elapsed_time` that this host's nodes must not pass.
     hold_time: int | None = None
-    revision: int = 0  # of the epoch record that `commands` and `hold_time` belong to
 
 
 def read_command_log(directory: Path) -> CommandLog:

@@ -8,6 +8,7 @@ import msgspec
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.settings import Settings
+from lighttime.scenario.commands import Command
 
 if TYPE_CHECKING:
     from lighttime.scenario.change_types import ResolvedBranch
@@ -80,6 +81,7 @@ class RunConfig:
     seed: int
     payload_mode: PayloadMode = "real"
     speed: float | None = None  # plan seconds per wall second; None is `--speed max`
+    commands: tuple[Command, ...] = ()  # of an audited run; they are no part of its `input/`
     capture: Capture | None = None
     # Arrays that `solvers` computes from `plan` and `settings` for the routers.
     routing_tables: dict[str, IntArray] = field(default_factory=dict)

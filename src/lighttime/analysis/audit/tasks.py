@@ -10,6 +10,7 @@ import sys
 import threading
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
+from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -36,6 +37,7 @@ from lighttime.plan.file_system import replace_file
 from lighttime.plan.garbage_collection import reduce_garbage_collection
 from lighttime.plan.memory import release_free_memory
 from lighttime.plan.model import IntArray
+from lighttime.scenario.commands import read_commands
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.errors import CorruptStoreError, StoreError
@@ -134,6 +136,7 @@ def _decode_path(path: bytes) -> Path:
 
 def _load_input(run_directory: Path) -> tuple[RunConfig, FlowTable]:
     run_config = load_run_config(run_directory / "input")
+    run_config = replace(run_config, commands=read_commands(run_directory))
     return run_config, FlowTable(run_config)
 
 

@@ -24,6 +24,8 @@ from lighttime.ledger.reader import Ledger
 from lighttime.plan.constants import NEVER
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_duration
+from lighttime.scenario.commands import read_commands
+from lighttime.scenario.pace import Pace
 from lighttime.solvers.arrivals import FlowArrivals
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
@@ -142,7 +144,9 @@ def _describe_projection(run: LiveRun, offer: Record, arrival: int, state: Recor
         f"{describe_duration(remaining)}"
     )
     if speed := run.run_config.speed:
-        text += f" ({describe_duration(remaining / speed)} of wall time)"
+        pace = Pace(speed, read_commands(run.directory)).segments[-1]
+        suffix = " after the pause" if pace.is_paused else ""
+        text += f" ({describe_duration(remaining / pace.speed)} of wall time{suffix})"
     if arrival > (expiry := offer["created"] + offer["lifetime"]):
         text += f". It expires before that, at {run.format_time(expiry)}"
     return f"{text}."

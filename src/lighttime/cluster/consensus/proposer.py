@@ -5,7 +5,7 @@ A target is the name under which the caller addresses a host or a run directory.
 """
 
 import enum
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -26,6 +26,7 @@ from lighttime.cluster.consensus.voter import (
 )
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import HostEntry
+from lighttime.scenario.commands import Command
 
 ResultT = TypeVar("ResultT")
 Requests = dict[str, VoterRequest]
@@ -156,6 +157,43 @@ def propose_record(
 
     Return None if that is unknown, because a voter has failed or another proposer has intervened.
     """
+    return (yield from _choose_successor(survey, lambda _: record, nonce, holds_clock=False))
+
+
+def propose_command(
+    survey: Survey, build_command: Callable[[int], Command | None], nonce: int
+) -> Procedure[EpochRecord | None]:
+    """Act as `propose_record`, for a record that adds the result of `build_command`.
+
+    Its argument is an elapsed time that no node passes before its host has the next record.
+    Unless all hosts with nodes promise that, the record only ends the holds.
+    """
+    base = survey.record
+    names = set(map(base.layout.get_host_name, base.layout.node_hosts))
+
+    def build_record(promises: list[Vote]) -> EpochRecord:
+        times = {v.name: v.hold_time for v in promises if v.hold_time is not None}
+        command = build_command(max(map(times.__getitem__, names))) if names <= set(times) else None
+        return base.append_commands(command) if command else base.append_commands()
+
+    return (yield from _choose_successor(survey, build_record, nonce, holds_clock=True))
+
+
+def end_holds(survey: Survey, nonce: int) -> Procedure[None]:
+    """Decide a command whose proposer may have died. It is chosen if any voter shows it."""
+    if not survey.state.is_held:
+        yield from announce_record(survey.votes, survey.record)
+    elif survey.has_majority() and not survey.has_pending_epoch():  # a failover completes that
+        yield from propose_record(survey, survey.record.append_commands(), nonce)
+
+
+def _choose_successor(
+    survey: Survey,
+    build_record: Callable[[list[Vote]], EpochRecord],
+    nonce: int,
+    *,
+    holds_clock: bool,
+) -> Procedure[EpochRecord | None]:
     yield from restore_voters(survey)
     base, ballot = survey.record, Ballot(survey.state.promised.number + 1, nonce)
     voters = base.list_voters()
@@ -165,11 +203,13 @@ def propose_record(
         return {t: vote for t, vote in votes if has_promised(vote, base, ballot)}
 
     targets = [target for target, vote in survey.votes.items() if vote.name in voters]
-    promises = select_promises((yield dict.fromkeys(targets, Prepare(base, ballot))))
+    promises = select_promises((yield dict.fromkeys(targets, Prepare(base, ballot, holds_clock))))
     if not base.has_majority({vote.name for vote in promises.values()}):
         return None
     earlier = merge_states([vote.state for vote in promises.values()]).accepted
-    proposal = Proposal(ballot, earlier.record if earlier else record)
+    proposal = Proposal(
+        ballot, earlier.record if earlier else build_record(list(promises.values()))
+    )
     votes = select_promises((yield dict.fromkeys(promises, Accept(base, proposal)))).values()
     names = {v.name for v in votes if v.state.accepted and v.state.accepted.ballot == ballot}
     if not base.has_majority(names):
@@ -192,7 +232,7 @@ def agree_on_start(survey: Survey, known: EpochRecord, nonce: int) -> Procedure[
     if not (yield from confirm_epoch(survey, known)):
         return False
     if survey.record.has_started:
-        return True
+        return not survey.state.is_held  # an undecided command has a time of the lost clock
     started = EpochRecord(survey.record.layout, has_started=True)
     chosen = yield from propose_record(survey, started, nonce)
     return chosen is not None and chosen.has_epoch_of(known.layout)

@@ -25,6 +25,7 @@ class VoterState(msgspec.Struct, frozen=True):
     record: EpochRecord  # the newest that it knows to be chosen
     promised: Ballot = Ballot()
     accepted: Proposal | None = None
+    is_held: bool = False  # the next record may have a command, so the host's clock waits for it
 
 
 class Vote(msgspec.Struct, frozen=True):
@@ -34,6 +35,7 @@ class Vote(msgspec.Struct, frozen=True):
     state: VoterState
     is_trusted: bool = False  # False from a restart, after which its disk may be old, to `Restore`
     incarnation: str = ""  # random, for each restart
+    hold_time: int | None = None  # if `is_held`: the result of `CommandPublisher.hold_clock`
 
 
 class _Request(msgspec.Struct, frozen=True, tag=True):
@@ -58,6 +60,7 @@ class Restore(_Request, frozen=True):
 class Prepare(_Request, frozen=True):
     base: EpochRecord
     ballot: Ballot
+    holds_clock: bool = False
 
 
 class Accept(_Request, frozen=True):
@@ -74,7 +77,8 @@ def merge_states(states: Sequence[VoterState]) -> VoterState:
     current = [state for state in states if state.record.get_version() == record.get_version()]
     proposals = (state.accepted for state in current if state.accepted)
     accepted = max(proposals, key=lambda proposal: proposal.ballot, default=None)
-    return VoterState(record, max(state.promised for state in current), accepted)
+    is_held = any(state.is_held for state in current)
+    return VoterState(record, max(state.promised for state in current), accepted, is_held)
 
 
 def apply_request(vote: Vote, request: VoterRequest) -> Vote:
@@ -85,8 +89,8 @@ def apply_request(vote: Vote, request: VoterRequest) -> Vote:
             state = merge_states([state, VoterState(record)])
         case Restore(other, incarnation) if incarnation == vote.incarnation:
             return replace(vote, state=merge_states([state, other]), is_trusted=True)
-        case Prepare(base, ballot) if vote.is_trusted:
-            state = merge_states([state, VoterState(base, ballot)])
+        case Prepare(base, ballot, holds_clock) if vote.is_trusted:
+            state = merge_states([state, VoterState(base, ballot, None, holds_clock)])
         # Unlike in Paxos, a lower promise does not suffice: the proposer may be counting on one
         # that this voter has lost with its disk.
         case Accept(base, proposal) if has_promised(vote, base, proposal.ballot):

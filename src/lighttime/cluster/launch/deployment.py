@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Final, Self, TypeVar
 
 from lighttime.cluster.errors import DiskFullTimeoutError
-from lighttime.cluster.host import Host, HostStatus
+from lighttime.cluster.host import Host, HostStatus, find_latest_pace
 from lighttime.cluster.local.host_state import NodeStatus, compute_initial_elapsed_time
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import Manifest, RunError
@@ -171,7 +171,9 @@ class Deployment:
             or not agree_on_start()
         ):
             return
-        initial_time = compute_initial_elapsed_time(nodes, speed)
+        initial_time = compute_initial_elapsed_time(
+            nodes, find_latest_pace(current.values(), speed)
+        )
 
         def set_elapsed_time(index: int, host: Host) -> None:
             if index in outdated:

@@ -136,4 +136,6 @@ class EpochProposal(abc.ABC):
             next_layout = plan_layout(deployment.map_hosts(lambda _, host: host.get_inventory()))
         if self._survey and self._survey.has_forced_record():
             next_layout = replace(next_layout, is_forced=True)
+        if self._survey:
+            next_layout = replace(next_layout, commands=self._survey.record.list_commands())
         return self._identify_epoch(next_layout)

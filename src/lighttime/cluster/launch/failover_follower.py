@@ -33,7 +33,7 @@ def list_failed_over_hosts(layout: Layout, statuses: list[HostStatus]) -> list[H
     ]
 
 
-def _adopt_layout(manifest: Manifest, layout: Layout) -> Manifest:
+def adopt_layout(manifest: Manifest, layout: Layout) -> Manifest:
     if manifest.closed_nodes or not layout.is_failover_of(manifest.layout):
         return manifest
     layout = restore_launcher_keys(layout, manifest.layout.list_members())
@@ -48,7 +48,7 @@ def read_latest_manifest(manifest: Manifest, hosts: list[HostEntry] | None = Non
     key = read_key(Path(manifest.key_file))
     voters = Voters.open_for_failover(get_implied_record(manifest), hosts, key)
     with contextlib.closing(voters):
-        return _adopt_layout(manifest, voters.survey_voters().record.layout)
+        return adopt_layout(manifest, voters.survey_voters().record.layout)
 
 
 def record_failover(directory: Path, manifest: Manifest, latest: Manifest) -> Manifest:
@@ -85,4 +85,4 @@ class DirectorySite:
 
     def learn_record(self, record: EpochRecord) -> None:
         manifest = read_manifest(self._directory)
-        record_failover(self._directory, manifest, _adopt_layout(manifest, record.layout))
+        record_failover(self._directory, manifest, adopt_layout(manifest, record.layout))

@@ -9,6 +9,7 @@ from threading import Event
 from typing import Final
 
 from lighttime.client.endpoints import ACKNOWLEDGED_DIRECTORY_NAME, UNKNOWN_MARKER_NAME
+from lighttime.cluster.consensus.voter import Read
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import Host, HostStatus
@@ -24,6 +25,7 @@ from lighttime.cluster.launch.failover_follower import (
 from lighttime.cluster.launch.provisioning import confirm_for_daemons, deploy_run
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
 from lighttime.cluster.launch.voters import Voters
+from lighttime.cluster.local.command_log import record_commands
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES, HostState, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.results import describe_result_damage
@@ -44,6 +46,7 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree
 from lighttime.plan.units import format_count
+from lighttime.scenario.commands import read_commands
 from lighttime.store.file_io import create_directory
 from lighttime.transport.cluster_key import read_key
 from lighttime.transport.retry_log import RetryLog
@@ -162,6 +165,8 @@ class Monitor:
             if latest.layout.epoch != layout.epoch or latest.closed_nodes:
                 return False  # another launcher has just fenced or collected this epoch
             raise RunError(failure)
+        if not self._copy_commands(directory, statuses):
+            return False
         nodes = merge_node_statuses(layout, statuses)
         has_clock = any(s.epoch == layout.epoch and s.elapsed_time is not None for s in statuses)
         manifest = self._record_decisions(manifest, min(node.phase for node in nodes), has_clock)
@@ -181,6 +186,25 @@ class Monitor:
         if is_inspected and _are_nodes_closed(nodes):
             nodes = self._poll_nodes()  # inspection clears the pids, which reveal a restart
         return _are_nodes_closed(nodes) and self._collect_results(directory, nodes)
+
+    def _copy_commands(self, directory: Path, statuses: list[HostStatus]) -> bool:
+        """Return whether `directory` has all commands that the hosts know of."""
+        status, host = max(
+            zip(statuses, self.deployment.hosts, strict=True), key=lambda p: p[0].command_count
+        )
+        if not (isinstance(host, RemoteHost) and status.command_count):
+            return True
+        with contextlib.suppress(InputError):  # a damaged copy is replaced
+            if status.command_count <= len(read_commands(directory)):
+                return True
+        try:
+            vote = host.ask_voter(Read())
+        except (OSError, RunError):
+            return False
+        commands = vote.state.record.list_commands() if vote else ()
+        state = HostState(directory, self._run_id)
+        retry_on_full_disk(directory, lambda: record_commands(state, commands))
+        return True
 
     def _poll_nodes(self) -> list[NodeStatus]:
         return merge_node_statuses(self.deployment.layout, self.deployment.poll_hosts())
@@ -290,6 +314,8 @@ class Monitor:
         # During a stop, a node that restarts must get further than before, or the stop is endless.
         if not self._stop_requested.is_set():
             self._max_progress = dict(progress)
+            if all(statuses[host].is_idle_in_pause() for host in set(layout.node_hosts)):
+                self._progress_time = time.monotonic()
         if layout.hosts and time.monotonic() >= self._snapshot_time:
             self._snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
             state = HostState(directory, layout.run_id)

@@ -7,7 +7,7 @@ from typing import Final, Literal
 import msgspec
 
 from lighttime.analysis.summary import read_summary
-from lighttime.cluster.host import HostStatus
+from lighttime.cluster.host import HostStatus, find_latest_pace
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
 from lighttime.cluster.launch.failover_follower import list_failed_over_hosts, read_latest_manifest
 from lighttime.cluster.local.host_state import HostState, NodeStatus
@@ -26,13 +26,17 @@ from lighttime.emulator.context import (
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_duration, describe_size
+from lighttime.scenario.commands import read_commands
+from lighttime.scenario.pace import Pace
 
 STALL_TIMEOUT_S: Final = 5.0
+_HOLD_CAUSE: Final = "a `control` command, which is undecided"
 PHASE_NAMES: Final = ("starting", "connecting", "running", "finished", "closed")
 
 RunState = Literal[
     "starting",
     "running",
+    "paused",  # by `control`
     "stalled",  # a host is unreachable, a process is paused or dead, or no node advances
     "stopping",
     "auditing",
@@ -61,7 +65,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     plan_end_s: float
     traffic_end_s: float
     payload_mode: str
-    speed: float | None
+    speed: float | None  # the current one
     lag_s: float
     delivered_bundles: int
     delivered_bytes: int
@@ -70,6 +74,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     lagging_mirrors: list[str]  # each delays nobody, because another mirror commits
     failure: str
     nodes: list[NodeReport]
+    command_count: int = 0
 
     def describe_progress(self) -> str:
         times = (describe_duration(time * SECOND) for time in (self.plan_time_s, self.plan_end_s))
@@ -247,6 +252,11 @@ def build_run_status(
         nodes = HostState(run_directory, layout.run_id).restore_progress(nodes)
     phase = min(node.phase for node in nodes)
     stall_causes = []
+    pace, command_count = None, max((status.command_count for status in statuses), default=0)
+    if layout.speed is not None:
+        pace, commands = find_latest_pace(statuses, layout.speed), read_commands(run_directory)
+        if len(commands) > command_count:  # the hosts are gone
+            pace, command_count = Pace(layout.speed, commands).segments[-1], len(commands)
     state = _classify_state(manifest, statuses, phase, has_launcher)
     if state is None:
         if is_inspected:
@@ -254,7 +264,8 @@ def build_run_status(
             stall_causes = stall_causes or _describe_mirror_errors(layout, statuses)
             stall_time = min((status.stall_time for status in statuses if status.nodes), default=0)
             if not stall_causes and stall_time > STALL_TIMEOUT_S * SECOND:
-                stall_causes = [_describe_blocking_node(layout, nodes)]
+                is_held = any(status.is_held for status in statuses)
+                stall_causes = [_HOLD_CAUSE if is_held else _describe_blocking_node(layout, nodes)]
         needed_hosts = set(range(len(statuses))) - _list_optional_hosts(layout, statuses)
         if stall_causes or any(statuses[host].connection_error for host in needed_hosts):
             state = "stalled"
@@ -264,6 +275,8 @@ def build_run_status(
             outdated_hosts = {h for h in needed_hosts if statuses[h].epoch != layout.epoch}
             has_mirrors = outdated_hosts.isdisjoint(layout.list_replica_hosts())
             state = "running" if phase == PHASE_RUNNING and has_mirrors else "starting"
+            if state == "running" and pace and pace.is_paused:
+                state = "paused"
     # Only a launcher keeps the snapshot current. A node with no known progress is skipped.
     known_times = [
         node.plan_time
@@ -276,7 +289,8 @@ def build_run_status(
         traffic_end_s=manifest.traffic_end / SECOND,
         plan_end_s=manifest.plan_end / SECOND,
         payload_mode=manifest.payload_mode,
-        speed=layout.speed,
+        speed=pace.speed if pace else None,
+        command_count=command_count,
         lag_s=max(node.lag for node in nodes) / SECOND,
         delivered_bundles=sum(node.delivered_count for node in nodes),
         delivered_bytes=sum(node.delivered_bytes for node in nodes),

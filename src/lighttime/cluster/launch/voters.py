@@ -25,6 +25,7 @@ from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.plan.errors import InputError
+from lighttime.scenario.commands import Command
 from lighttime.transport.cluster_key import read_key
 
 ResultT = TypeVar("ResultT")
@@ -138,6 +139,15 @@ class Voters:
 
     def propose_record(self, survey: Survey, record: EpochRecord) -> EpochRecord | None:
         return self.run_procedure(proposer.propose_record(survey, record, secrets.randbits(63)))
+
+    def propose_command(
+        self, survey: Survey, build_command: Callable[[int], Command | None]
+    ) -> EpochRecord | None:
+        procedure = proposer.propose_command(survey, build_command, secrets.randbits(63))
+        return self.run_procedure(procedure)
+
+    def end_holds(self) -> None:
+        self.run_procedure(proposer.end_holds(self.survey_voters(), secrets.randbits(63)))
 
     def read_commit_extents(
         self, host_nodes: Mapping[str, list[int] | None], min_epoch: int

@@ -24,6 +24,7 @@ from lighttime.migrations.run_records import migrate_run_record
 from lighttime.plan.directory_pin import resolve_pinned_paths
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import MAX_NAME_SIZE, replace_file, shorten_name, sync_path
+from lighttime.scenario.pace import PaceSegment
 from lighttime.store.identity import NO_EPOCH
 from lighttime.store.layout import encode_file_name, get_store_directory
 
@@ -34,7 +35,7 @@ STATUS_EARLY_EXIT_COUNT: Final = STATUS_ERROR_COUNT + 2
 STATUS_EXIT_CAUSE: Final = STATUS_ERROR_COUNT + 3
 STATUS_FORK_TIME: Final = STATUS_ERROR_COUNT + 4  # `time.monotonic_ns()`; in a backoff, its end
 # Raise it when a build has other shared memory or messages than one with the same version number.
-_RUNTIME_REVISION: Final = 6
+_RUNTIME_REVISION: Final = 7
 _ROW_WIDTH: Final = context.STATUS_WIDTH + 8
 _SHARED_MEMORY_DIRECTORY: Final = "/dev/shm"
 _PROGRESS_FIELDS: Final = ("plan_time", "delivered_count", "delivered_bytes", "stored_bytes")
@@ -66,9 +67,11 @@ class NodeStatus(msgspec.Struct, array_like=True):
         return max(0, self.start_count - 1)
 
 
-def compute_initial_elapsed_time(nodes: list[NodeStatus], speed: float) -> int:
-    """Return the wall nanoseconds at which the clock of a paced run starts or continues."""
-    return int(max(max(node.plan_time, node.creation_time) for node in nodes) / speed)
+def compute_initial_elapsed_time(nodes: list[NodeStatus], segment: PaceSegment) -> int:
+    """Return the wall nanoseconds at which a clock with the last `segment` starts or continues."""
+    plan_time = max(max(node.plan_time, node.creation_time) for node in nodes)
+    duration = 0 if segment.is_paused else max(0, plan_time - segment.plan_time)
+    return segment.elapsed_time + int(duration / segment.speed)
 
 
 class StatusTable:
@@ -149,6 +152,8 @@ class HostState:
         self.supervisor_lock = ProcessLock(self.control_directory / "supervisor.lock")
         # Held while the run's processes are killed, so that no new supervisor starts meanwhile.
         self.startup_lock_path = self.control_directory / "startup.lock"
+        # Held by a writer of the command log of a run directory.
+        self.command_lock_path = self.control_directory / "commands.lock"
         # The device and inode numbers separate daemons on one machine, and a run from its copy.
         attributes = directory.stat()
         name = f"lighttime-{run_id}-{attributes.st_dev:x}-{attributes.st_ino:x}"

@@ -48,6 +48,8 @@ from lighttime.emulator.context import (
 )
 from lighttime.migrations.host_files import migrate_host_files
 from lighttime.plan.file_system import sync_path, sync_tree
+from lighttime.scenario.commands import read_command_log
+from lighttime.scenario.pace import Pace
 from lighttime.store.errors import StoreError
 
 if TYPE_CHECKING:
@@ -90,6 +92,10 @@ class LocalHost:
             failure=state.read_failure(),
             mirror_statuses=read_mirror_statuses(state),
         )
+        if assignment.layout.speed is not None:
+            log = read_command_log(state.directory)
+            status.command_count, status.is_held = len(log.commands), log.hold_time is not None
+            status.pace = Pace(assignment.layout.speed, log.commands).segments[-1]
         if inspect_processes:
             status.is_supervisor_paused = is_process_paused(supervisor_pid)
             status.is_mirror_server_paused = is_process_paused(state.mirror_lock.get_holder())

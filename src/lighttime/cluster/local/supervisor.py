@@ -24,6 +24,8 @@ from typing import Final, NoReturn
 import msgspec
 
 from lighttime.cluster.errors import DiskFullTimeoutError, RunError
+from lighttime.cluster.host import find_latest_pace
+from lighttime.cluster.local.command_log import CommandPublisher
 from lighttime.cluster.local.host_state import (
     STATUS_ERROR_COUNT,
     STATUS_EXIT_CAUSE,
@@ -133,6 +135,7 @@ class Supervisor:
         self._node_indexes = assignment.get_nodes()
         self._children_by_pid: dict[int, Child] = {}
         self._clock_log = RetryLog("starting the clock")
+        self._publisher = CommandPublisher(state)
         node_count = len(self._layout.node_names)
         has_table = state.has_runtime_directory() and state.table_path.exists()
         # Another release has other shared memory and messages, so its processes are replaced.
@@ -215,6 +218,8 @@ class Supervisor:
                     return False
                 self._fork_children(due)
                 self._start_clock()
+                if self._layout.speed is not None and not self._layout.hosts:
+                    self._publisher.end_abandoned_hold()
                 if time.monotonic() >= snapshot_time:
                     snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
                     self._write_snapshot()
@@ -277,7 +282,9 @@ class Supervisor:
         ):
             return
         host = LocalHost(state.directory, state.run_id)
-        elapsed_time = compute_initial_elapsed_time(host.get_status().nodes, layout.speed)
+        status = host.get_status()
+        pace = find_latest_pace([status], layout.speed)
+        elapsed_time = compute_initial_elapsed_time(status.nodes, pace)
         try:
             host.record_service(layout.epoch)
             host.set_elapsed_time(layout.epoch, elapsed_time)

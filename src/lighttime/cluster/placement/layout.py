@@ -7,6 +7,7 @@ import msgspec
 
 from lighttime.migrations.run_records import FORMAT_VERSION
 from lighttime.plan.constants import SECOND
+from lighttime.scenario.commands import Command
 
 DEFAULT_PORT: Final = 4600
 DEFAULT_FAILOVER_TIMEOUT: Final = 30 * SECOND
@@ -73,6 +74,7 @@ class Layout(msgspec.Struct, frozen=True):
     base_epoch_id: str = ""
     lost_hosts: list[HostEntry] = []  # removed by failovers; they rejoin once they answer
     home_hosts: list[str] = []  # the name of each node's preferred host; empty means `node_hosts`
+    commands: tuple[Command, ...] = ()  # that the voters chose in earlier epochs
 
     def is_failover_of(self, layout: "Layout") -> bool:
         """Return whether failovers alone have led from the epoch of `layout` to this one."""

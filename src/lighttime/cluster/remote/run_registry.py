@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import random
 import re
 import secrets
 import threading
@@ -38,6 +39,7 @@ from lighttime.store.file_io import create_directory
 _SUPERVISOR_CHECK_INTERVAL_S: Final = 0.2
 _CONFIRMATION_INTERVAL_S: Final = 0.5
 _PEER_CHECK_INTERVAL_S: Final = 5.0
+_HOLD_TIMEOUT_RANGE_S: Final = (1.5, 3.0)  # random, so that the hosts rarely compete
 _logger: Final = logging.getLogger(__name__)
 
 
@@ -180,7 +182,8 @@ class RunRegistry:
             self._hosts[run_id].kill_processes()
 
     def _maintain_run(self, run_id: str) -> None:
-        peer_check_time = 0.0
+        peer_check_time = hold_check_time = 0.0
+        held_version = None
         failover = self._failovers[run_id]
         while self._is_active(run_id):
             try:
@@ -193,6 +196,12 @@ class RunRegistry:
                     if not self._closed.is_set():
                         host.restart_supervisor()
                 update_old_disk_marker(host.state)
+                previous_version, held_version = held_version, host.get_held_version()
+                is_new_hold = held_version != previous_version
+                if held_version and (is_new_hold or time.monotonic() >= hold_check_time):
+                    if not is_new_hold:
+                        self._end_holds(host, failover)
+                    hold_check_time = time.monotonic() + random.uniform(*_HOLD_TIMEOUT_RANGE_S)
                 if time.monotonic() >= peer_check_time and self._fetch_peer_state(host, failover):
                     peer_check_time = time.monotonic() + _PEER_CHECK_INTERVAL_S
             except (OSError, InputError, RunError) as error:
@@ -248,6 +257,14 @@ class RunRegistry:
 
     def _open_voters(self, host: VotingHost, assignment: Assignment) -> contextlib.closing[Voters]:
         return contextlib.closing(Voters.open_for_daemon(assignment, self.key, host.ask_voter))
+
+    def _end_holds(self, host: VotingHost, failover: Failover) -> None:
+        if assignment := host.state.read_assignment():
+            with (
+                self._open_voters(host, assignment) as voters,
+                failover.guard_requests(voters.hosts),
+            ):
+                voters.end_holds()
 
     def _leave_epoch(self, host: VotingHost, assignment: Assignment) -> None:
         """Deactivate the run, and keep the later record as evidence against a stale `resume`."""

@@ -1,5 +1,6 @@
 """A host daemon's part of one run: its processes, and its vote on the run's epochs."""
 
+import contextlib
 import secrets
 import threading
 from functools import partial
@@ -8,11 +9,19 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lighttime.cluster.consensus.record import EpochRecord
-from lighttime.cluster.consensus.voter import Read, Vote, VoterRequest, VoterState, merge_states
+from lighttime.cluster.consensus.voter import (
+    Learn,
+    Read,
+    Vote,
+    VoterRequest,
+    VoterState,
+    merge_states,
+)
 from lighttime.cluster.consensus.voter_file import apply_durably, read_voter_state
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import HostStatus
+from lighttime.cluster.local.command_log import CommandPublisher
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.subprocesses import discard_unused_supervisor, spawn_supervisor
@@ -29,6 +38,7 @@ class VotingHost(LocalHost):
         # Exists while a failover has ended the nodes, so that the daemon can complete it.
         self.standby_path = self.state.control_directory / "standby"
         self._voter_lock = threading.Lock()
+        self._publisher = CommandPublisher(self.state)
         self._incarnation = secrets.token_hex(8)
         self._is_trusted = False
         self._voter_state: VoterState | None = None  # outlasts a restore of the files in place
@@ -48,7 +58,24 @@ class VotingHost(LocalHost):
             vote = Vote(name, state, is_trusted, self._incarnation)
             vote = apply_durably(directory, vote, request)
             self._voter_state, self._is_trusted = vote.state, vote.is_trusted
+            with contextlib.suppress(OSError):  # `restart_supervisor` repeats it
+                vote = replace(vote, hold_time=self._publish_record())
             return vote
+
+    def _publish_record(self) -> int | None:
+        """Give the voter's commands and hold to the nodes. The caller holds `_voter_lock`."""
+        if self._voter_state is None or not self._voter_state.record.layout.has_voters():
+            return None
+        commands = self._voter_state.record.list_commands()
+        if self._voter_state.is_held:
+            return self._publisher.hold_clock(commands)
+        self._publisher.publish_commands(commands)
+        return None
+
+    def get_held_version(self) -> object:
+        """Return the version of the record for whose successor the clock waits, or None."""
+        state = self._voter_state
+        return state.record.get_version() if state and state.is_held else None
 
     def get_known_layout(self, installed_epoch: int = -1) -> Layout | None:
         """Return the latest epoch that this voter knows to be chosen, such as an installed one."""
@@ -124,6 +151,8 @@ class VotingHost(LocalHost):
             if record.has_started and state.read_served_epoch() < epoch:  # the disk is old
                 with hold_file_lock(state.startup_lock_path):
                     write_record(state.served_path, epoch)
+            if record.revision:
+                self.ask_voter(Learn(record))
             self._confirmed_record, self.missing_voters = record, []
 
     def is_confirmed(self) -> bool:
@@ -146,4 +175,6 @@ class VotingHost(LocalHost):
     def restart_supervisor(self) -> None:
         with self.lock:
             if self.is_confirmed():
+                with self._voter_lock:
+                    self._publish_record()
                 super().restart_supervisor()

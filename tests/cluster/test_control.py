@@ -1,0 +1,149 @@
+"""`lighttime control` on a paced run on one machine."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import lighttime
+from lighttime.client import Client
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.launch.status import STALL_TIMEOUT_S
+from lighttime.cluster.local.command_log import CommandPublisher
+from lighttime.cluster.local.process_lock import hold_file_lock
+from lighttime.plan.constants import SECOND
+from lighttime.plan.errors import InputError
+from lighttime.scenario.commands import read_command_log, read_commands
+from lighttime.scenario.loader import load_scenario
+from lighttime.scenario.resolve import build_run_config
+from tests.support.cluster import (
+    find_local_hosts,
+    get_node_pids,
+    kill_process,
+    read_summary,
+    wait_for_status,
+    wait_until,
+)
+from tests.support.live_run import make_chain_scenario, start_live_run
+from tests.support.steering import wait_for_pause
+
+
+@pytest.fixture
+def run(tmp_path):
+    with start_live_run(tmp_path, make_chain_scenario(), speed=100) as run:
+        run.wait_for_nodes("rover", "relay", "earth")
+        yield run
+
+
+def receive_names(receiver, count):
+    bundles = [receiver.receive(timeout=60) for _ in range(count)]
+    receiver.acknowledge(bundles[-1])
+    return [bundle.name for bundle in bundles]
+
+
+def test_clients_submit_and_receive_during_a_pause_that_survives_kills(run):
+    with Client(run.directory) as client:
+        client.submit("rover", "earth", b"1", name="delivered")
+        wait_until(lambda: run.get_status().delivered_bundles, "the first bundle has arrived")
+        assert "Paused at plan time" in run.testbed.run_command("control", "run", "pause")
+        (pause,) = read_commands(run.directory)
+        pause_time = time.monotonic()
+        status = wait_for_pause(run.directory, pause)
+        receiver = client.open_receiver("earth")
+        assert receive_names(receiver, 1) == ["delivered"]
+        receipts = [client.submit("rover", "earth", b"2", name="before-kill")]
+
+        (host,) = find_local_hosts(run.directory)
+        kill_process(host.state.supervisor_lock.get_holder())
+        kill_process(get_node_pids(status)["rover"])
+        receipts.append(client.submit("rover", "earth", b"3", name="after-kill"))
+        time.sleep(max(0, pause_time + STALL_TIMEOUT_S + 1 - time.monotonic()))
+        assert wait_for_pause(run.directory, pause).delivered_bundles == 1
+        assert "waiting for" not in run.command.read_output()
+
+        run.command.kill()
+        host.kill_processes()
+        with pytest.raises(InputError, match="interrupted, and needs `resume`"):
+            lighttime.continue_run(run.directory)
+        run.command = run.testbed.start_command("resume", "run")
+        receipts.append(client.submit("rover", "earth", b"4", name="after-resume"))
+        wait_for_pause(run.directory, pause)
+        times = [receipt.creation_time for receipt in receipts]
+        assert times == sorted(set(times))
+        assert times == pytest.approx([pause.time / SECOND] * 3, abs=1e-3)
+
+        assert lighttime.continue_run(run.directory).time == pause.time
+        assert receive_names(receiver, 3) == ["before-kill", "after-kill", "after-resume"]
+    assert run.stop()["bundles"]["delivered"] == 4
+
+
+def test_speed_changes_the_clock_and_a_stop_ends_a_pause(run):
+    slow = lighttime.set_run_speed(run.directory, "0.5x")
+    pause = lighttime.pause_run(run.directory)
+    assert pause.time - slow.time == (pause.elapsed_time - slow.elapsed_time) // 2
+    wait_for_pause(run.directory, pause)
+    run.testbed.run_command("control", "run", "speed", 2000)
+    assert wait_for_pause(run.directory, pause).speed == 2000
+    assert "speed 2000x after 3 commands" in run.testbed.run_command("status", "run")
+    lighttime.continue_run(run.directory)
+    wait_for_status(run.directory, "running", lambda s: s.plan_time_s > pause.time / SECOND + 2000)
+    pause = lighttime.pause_run(run.directory)
+    wait_for_pause(run.directory, pause)
+    with Client(run.directory) as client:
+        client.submit("rover", "earth", b"held")
+
+    summary = run.stop()
+    assert summary["plan_time_s"] == pytest.approx(pause.time / SECOND, abs=1e-6)
+    assert summary["bundles"]["accepted"] == 1
+    assert "has ended" in run.testbed.run_command("control", "run", "continue", expected_status=2)
+    assert len(read_commands(run.directory)) == 5
+
+
+def test_commands_keep_the_digest_and_add_no_delay_error(
+    testbed, scenario_directory, expected_digest
+):
+    options = ("--out", "run", "--speed", 200, "--payload", "virtual")
+    launcher = testbed.start_command("run", scenario_directory, *options)
+    directory = testbed.directory / "run"
+    wait_for_status(directory, "running", lambda status: status.plan_time_s > 650)
+    wait_for_pause(directory, lighttime.pause_run(directory))
+    time.sleep(2)  # frames are in flight on the link with a delay of 120 s
+    lighttime.continue_run(directory)
+    lighttime.set_run_speed(directory, 10_000)
+    launcher.wait_for_exit()
+    summary = read_summary(directory)
+    assert summary["digest"] == expected_digest
+    assert summary["wall_delay_error"]["absolute_s"]["p50"] < 0.1
+
+
+def test_concurrent_commands_get_one_order_and_refused_ones_have_no_effect(run):
+    with ThreadPoolExecutor() as executor:
+        speeds = [executor.submit(lighttime.set_run_speed, run.directory, n) for n in (1, 2, 3)]
+        pauses = [executor.submit(lighttime.pause_run, run.directory) for _ in range(2)]
+    (error,) = filter(None, (future.exception() for future in pauses))
+    assert "already paused" in str(error)
+    log = read_command_log(run.directory)
+    assert set(log.commands) == {f.result() for f in speeds + pauses if not f.exception()}
+    assert [item.time for item in log.commands] == sorted(item.time for item in log.commands)
+
+    for arguments in (["speed", "max"], ["speed", "0"], ["speed", "nan"], ["speed"], ["pause", 1]):
+        run.testbed.run_command("control", "run", *arguments, expected_status=2)
+    assert read_command_log(run.directory) == log
+
+
+def test_the_hold_of_a_killed_command_ends(run):
+    (host,) = find_local_hosts(run.directory)
+    with hold_file_lock(host.state.command_lock_path):
+        plan_time_s = CommandPublisher(host.state).hold_clock(()) * 100 / SECOND
+        wait_for_status(run.directory, "running", lambda s: s.plan_time_s > plan_time_s - 5)
+        time.sleep(0.5)
+        assert max(node.plan_time_s for node in run.get_status().nodes) <= plan_time_s
+    wait_for_status(run.directory, "running", lambda s: s.plan_time_s > plan_time_s + 50)
+    assert read_commands(run.directory) == ()
+
+
+def test_an_unpaced_run_refuses_commands(scenario_directory, tmp_path):
+    run_config = build_run_config(load_scenario(scenario_directory), duration=SECOND)
+    Launcher(tmp_path).start_run(run_config, in_process=True)
+    with pytest.raises(InputError, match="unpaced"):
+        lighttime.pause_run(tmp_path)

@@ -1,0 +1,128 @@
+"""`lighttime control` on loopback daemons, with lost hosts and proposers."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import lighttime
+from lighttime.cluster.consensus.voter import Accept, Learn
+from lighttime.cluster.launch.status import get_run_status
+from lighttime.cluster.launch.voters import Voters
+from lighttime.cluster.manifest import read_manifest
+from lighttime.plan.constants import SECOND
+from lighttime.plan.errors import InputError
+from lighttime.scenario.commands import CommandLog, read_command_log, read_commands
+from tests.support.cluster import (
+    find_local_hosts,
+    read_summary,
+    start_cluster,
+    wait_for_status,
+    wait_until,
+)
+from tests.support.paced_cluster import Cluster
+from tests.support.steering import wait_for_pause
+
+
+class ProposerDeathError(Exception):
+    pass
+
+
+def read_host_log(daemon):
+    return read_command_log(find_local_hosts(daemon.directory)[0].state.directory)
+
+
+def test_a_pause_survives_a_failover_without_a_launcher(testbed):
+    testbed.failover_timeout = "3 s"
+    cluster = Cluster(testbed)
+    cluster.start_run("abc")
+    directory = cluster.run_directory
+    speed = lighttime.set_run_speed(directory, 50)
+    pause = lighttime.pause_run(directory)
+    time.sleep(4)
+    status = wait_for_pause(directory, pause)
+    assert read_manifest(directory).layout.epoch == 0
+    cluster.submit_bundle("before-failover")
+
+    cluster.launcher.kill()
+    cluster.daemons[status.nodes[0].host].cut_power()
+    with pytest.raises(InputError, match="has nodes and does not answer"):
+        lighttime.continue_run(directory)
+    cluster.submit_bundle("after-failover")
+    assert wait_for_pause(directory, pause).speed == 50
+    resumption = lighttime.continue_run(directory)
+    assert resumption.time == pause.time
+    wait_for_status(directory, "running", lambda s: s.plan_time_s > pause.time / SECOND + 25)
+    (directory / "control/commands.json").unlink()  # a launcher copies it from the hosts
+    cluster.check_bundles()
+    assert read_commands(directory) == (speed, pause, resumption)
+
+
+def test_a_host_with_an_old_disk_obeys_the_commands_that_it_lost(testbed):
+    cluster = Cluster(testbed)
+    cluster.start_run("abc")
+    directory = cluster.run_directory
+    control_directory = find_local_hosts(cluster.daemons["a"].directory)[0].state.control_directory
+    backup = shutil.copytree(control_directory, testbed.directory / "backup")
+    cluster.daemons["c"].cut_power()
+    pause = lighttime.pause_run(directory)
+    cluster.daemons["b"].cut_power()
+    with pytest.raises(InputError, match="no majority"):
+        lighttime.continue_run(directory)
+    assert read_host_log(cluster.daemons["a"]) == CommandLog((pause,))
+
+    cluster.daemons["a"].cut_power()
+    shutil.rmtree(control_directory)
+    backup.rename(control_directory)
+    cluster.start_daemons(*"abc")
+    cluster.submit_bundle("after-restart")
+    wait_for_pause(directory, pause)
+    cluster.check_bundles()
+
+
+@pytest.mark.parametrize(("request_type", "command_count"), [(Accept, 0), (Learn, 1)])
+def test_the_hosts_decide_the_command_of_a_dead_proposer(
+    testbed, monkeypatch, request_type, command_count
+):
+    cluster = Cluster(testbed)
+    cluster.start_run("ab")
+    directory, send_requests = cluster.run_directory, Voters._send_requests
+
+    def send_or_die(voters, requests):
+        if any(isinstance(request, request_type) for request in requests.values()):
+            raise ProposerDeathError
+        return send_requests(voters, requests)
+
+    wait_for_status(directory, "running")
+    with monkeypatch.context() as patch, pytest.raises(ProposerDeathError):
+        patch.setattr(Voters, "_send_requests", send_or_die)
+        lighttime.pause_run(directory)
+    hold_time = read_host_log(cluster.daemons["a"]).hold_time
+    assert hold_time
+    for daemon in cluster.daemons.values():
+        wait_until(lambda d=daemon: read_host_log(d).hold_time is None, "the hold has ended")
+        assert len(read_host_log(daemon).commands) == command_count
+    if command_count:
+        wait_for_pause(directory, read_host_log(cluster.daemons["a"]).commands[0])
+    else:
+        wait_for_status(directory, "running", lambda s: s.plan_time_s > hold_time / SECOND + 1)
+    cluster.check_bundles()
+
+
+def test_nodes_on_three_hosts_obey_concurrent_commands_in_one_order(testbed, scenario_directory):
+    daemons, launcher = start_cluster(testbed, scenario_directory, 3, 100)
+    directory = testbed.directory / "run"
+    wait_for_status(directory, "running", lambda status: status.plan_time_s > 0)
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(lighttime.set_run_speed, directory, n) for n in (50, 200, 300)]
+        pause = lighttime.pause_run(directory)
+    commands = read_commands(directory)
+    assert set(commands) == {pause, *(future.result() for future in futures)}
+    assert len({node.host for node in wait_for_pause(directory, pause).nodes}) > 1
+    assert {read_host_log(daemon).commands for daemon in daemons.values()} == {commands}
+    assert get_run_status(directory).command_count == 4
+    lighttime.set_run_speed(directory, 10_000)
+    lighttime.continue_run(directory)
+    launcher.wait_for_exit()
+    assert read_summary(directory)["bundles"]["delivered"] == 220
