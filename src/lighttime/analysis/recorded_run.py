@@ -21,7 +21,7 @@ from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.units import describe_duration
 from lighttime.scenario.intervals import find_passes, remove_windows, select_rows
 from lighttime.scenario.run_config import RunConfig
-from lighttime.scenario.run_config_files import load_run_config
+from lighttime.scenario.changed_input import load_current_input
 
 _NODE_BATCH_SIZE: Final = 64  # Polars starts a thread for each file of a query
 _MAX_STEP_COUNT: Final = 32  # in which the submissions of one ACCEPT record fill the storage
@@ -59,7 +59,7 @@ class RecordedRun:
 
     def __init__(self, directory: Path, end_time: int, run_config: RunConfig | None = None) -> None:
         self.directory = directory
-        self.run_config = run_config or load_run_config(directory / "input")
+        self.run_config = run_config or load_current_input(directory)
         self.plan = self.run_config.plan
         self.end_time = end_time
         self._records: dict[tuple[int, int], Table] = {}

@@ -27,9 +27,9 @@ _TIMED_FIELDS: Final = ("contacts", "schedule", "flows")  # of `Plan`
 
 def _digest_constants(run_config: RunConfig) -> str:
     """Identify what no timeline can change."""
-    plan, branch = run_config.plan, run_config.branch
+    plan, branches = run_config.plan, run_config.list_branches()
     values = [getattr(plan, item.name) for item in fields(plan) if item.name not in _TIMED_FIELDS]
-    loss_links = branch.loss_links if branch else np.arange(len(plan.link_source))
+    loss_links = branches[0].loss_links if branches else np.arange(len(plan.link_source))
     return compute_digest((values, loss_links, run_config.payload_mode, run_config.speed))
 
 

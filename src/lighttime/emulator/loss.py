@@ -136,15 +136,18 @@ class BranchLoss(LossModel):
 
 def create_link_loss(run_config: RunConfig, link: int) -> LossModel:
     """Return the loss model of `link` in the run."""
-    name, branch = run_config.settings.loss_model, run_config.branch
-    if branch is None:
-        return create_loss_model(name, run_config.seed, link)
-    link = int(branch.loss_links[link])
-    future = create_loss_model(name, run_config.seed, link)
-    if not branch.source.time or branch.source.past_seed == run_config.seed:
-        return future
-    past = create_loss_model(name, branch.source.past_seed, link)
-    return BranchLoss(run_config.seed, link, past, future, branch.source.time)
+    name, branches = run_config.settings.loss_model, run_config.list_branches()
+    if branches:
+        link = int(branches[0].loss_links[link])
+    seed = run_config.seed
+    model = create_loss_model(name, seed, link)
+    for branch in reversed(branches):
+        past_seed = branch.source.get_past_seed(seed)
+        if branch.source.time and past_seed != seed:
+            past = create_loss_model(name, past_seed, link)
+            model = BranchLoss(run_config.seed, link, past, model, branch.source.time)
+        seed = past_seed
+    return model
 
 
 def create_loss_model(name: str, seed: int, link: int) -> LossModel:

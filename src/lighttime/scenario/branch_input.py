@@ -4,19 +4,19 @@ from dataclasses import replace
 from pathlib import Path
 
 from lighttime.plan.errors import InputError
+from lighttime.scenario.branches import require_later_time
 from lighttime.scenario.formats.times import describe_plan_time, parse_plan_time
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.rebuild import rebuild_scenario
-from lighttime.scenario.run_config_files import load_run_config
+from lighttime.scenario.changed_input import load_current_input
 
 
 def load_scenario_or_run(path: Path | str) -> Scenario:
     """Load a scenario, or that of the run directory `path`, with the run's seed and settings."""
-    input_directory = Path(path, "input")
-    if not (input_directory / "replay.json").is_file():
+    if not Path(path, "input", "replay.json").is_file():
         return load_scenario(path)
-    run_config = load_run_config(input_directory)
+    run_config = load_current_input(Path(path))
     warnings = []
     if run_config.speed is not None:
         warnings.append(
@@ -33,9 +33,13 @@ def parse_branch_time(scenario: Scenario, text: object) -> int:
     """
     plan, branch = scenario.plan, scenario.branch
     if text is None:
+        if scenario.scripted_changes and not branch:
+            time_text = describe_plan_time(plan, scenario.scripted_changes[-1].time)
+            raise InputError(f"the scenario has a change at {time_text}; give a later --at")
         return branch.time if branch else 0
     try:
         time = parse_plan_time(str(text), plan.start_unix_time if plan.has_epoch else None)
+        require_later_time(scenario, time)
     except InputError as error:
         raise InputError(f"--at {text}: {error}") from error
     if not 0 <= time < plan.end:

@@ -1,15 +1,16 @@
-"""The random input of a scenario with a branch: one seed before its time, another after it.
+"""The random input of a scenario with branches: one seed before a branch, another after it.
 
-Every draw refers to the passes and links of the scenario without the change, so that all changes
+Every draw refers to the passes and links of the scenario without the changes, so that all changes
 get the same damage and losses wherever they keep a contact.
 """
 
+from functools import reduce
 from typing import Final
 
 import numpy as np
 
-from lighttime.plan.model import ContactTable, IntArray
-from lighttime.scenario.branches import get_base_scenario
+from lighttime.plan.model import ContactTable, IntArray, Plan
+from lighttime.scenario.branches import get_base_scenario, get_past_scenario
 from lighttime.scenario.change_types import Branch
 from lighttime.scenario.contact_list import compute_link_keys
 from lighttime.scenario.damage import draw_damage, draw_rates, remove_damage, sample_crashes
@@ -31,14 +32,25 @@ _MAX_DRAW_COUNT: Final = 16  # per pass in progress; it stays intact after that 
 _SEED_STRIDE: Final = 0x9E3779B97F4A7C15
 
 
+def _list_schedules(scenario: Scenario) -> list[Plan]:
+    """Return the scheduled plan before each branch, and that after the last."""
+    scenarios = [get_past_scenario(scenario, item.time) for item in scenario.list_branches()]
+    return [item.plan.get_scheduled_plan() for item in (*scenarios, scenario)]
+
+
+def _list_seed_branches(scenario: Scenario) -> list[Branch]:
+    return [branch for branch in scenario.list_branches() if not branch.keeps_seed]
+
+
 def _draw_branch_damage(scenario: Scenario, seed: int, times: IntArray) -> ContactTable:
     """Return the damage of `seed`, on the condition that none starts before its link's `times`."""
-    base, model = get_base_scenario(scenario).plan.get_scheduled_plan(), scenario.error_model
-    added = subtract_contacts(scenario.plan.get_scheduled_plan().contacts, base.contacts)
-    passes = find_passes(base.contacts)
+    (base, *later_plans), model = _list_schedules(scenario), scenario.error_model
+    passes, known_contacts = find_passes(base.contacts), base.contacts
     damage = select_rows(passes, np.arange(0))
-    if len(added.start):
-        damage = draw_damage(base, find_passes(added), model, seed)
+    for plan in later_plans:
+        if len((added := subtract_contacts(plan.contacts, known_contacts)).start):
+            damage = overlay_contacts(damage, draw_damage(base, find_passes(added), model, seed))
+            known_contacts = overlay_contacts(known_contacts, added)
     for index in range(_MAX_DRAW_COUNT):
         drawn = draw_damage(base, passes, model, (seed + index * _SEED_STRIDE) & MAX_SEED)
         is_past = drawn.start < times[drawn.link]
@@ -58,18 +70,15 @@ def _draw_contacts(
     scenario: Scenario, seed: int, times: IntArray, past: Past | None
 ) -> ContactTable:
     """Return the planned contacts with the damage, the outages and the rates of `seed`."""
-    base, model = get_base_scenario(scenario).plan.get_scheduled_plan(), scenario.error_model
-    scheduled, damage = (
-        scenario.plan.get_scheduled_plan(),
-        _draw_branch_damage(scenario, seed, times),
-    )
+    plans, model = _list_schedules(scenario), scenario.error_model
+    damage = _draw_branch_damage(scenario, seed, times)
     if model.outages:
-        damage = overlay_contacts(damage, draw_outages(scheduled, model, seed, past))
+        damage = overlay_contacts(damage, draw_outages(plans[-1], model, seed, past))
     table = remove_damage(scenario.plan, damage)
     if not model.has_rate_factors:
         return table
-    passes = overlay_contacts(find_passes(scheduled.contacts), find_passes(base.contacts))
-    return draw_rates(base, table, passes, model, seed)
+    passes = reduce(overlay_contacts, (find_passes(plan.contacts) for plan in reversed(plans)))
+    return draw_rates(plans[0], table, passes, model, seed)
 
 
 def _has_log_ended(base: Scenario, time: int) -> bool:
@@ -98,14 +107,24 @@ def _find_open_outages(
     return select_rows(outages, np.flatnonzero(is_open))
 
 
-def sample_branch_contacts(scenario: Scenario, branch: Branch, seed: int) -> ContactTable:
+def sample_branch_contacts(scenario: Scenario, seed: int) -> ContactTable:
     """Return the actual contacts before faults. An outage in progress lasts as in the past."""
-    plan, times, base = scenario.plan, branch.link_times.copy(), get_base_scenario(scenario)
-    has_log_ended = _has_log_ended(base, branch.time)
-    if not (scenario.error_model.has_outages or has_log_ended):
-        return scenario.actual or plan.contacts
-    past = scenario.actual or _draw_contacts(scenario, branch.past_seed, np.zeros_like(times), None)
-    if seed == branch.past_seed and not has_log_ended:
+    branches = _list_seed_branches(scenario)
+    first_seed, *later_seeds = *(branch.past_seed for branch in branches), seed
+    contacts = scenario.actual or scenario.plan.contacts
+    if scenario.error_model.has_outages and not scenario.actual:
+        times = np.zeros(len(scenario.plan.link_source), np.int64)
+        contacts = _draw_contacts(scenario, first_seed, times, None)
+    for branch, later_seed in zip(branches, later_seeds, strict=True):
+        contacts = _draw_future(scenario, branch, later_seed, contacts)
+    return contacts
+
+
+def _draw_future(scenario: Scenario, branch: Branch, seed: int, past: ContactTable) -> ContactTable:
+    """Return the actual contacts `past` until `branch`, and those of `seed` after it."""
+    times, base = branch.link_times.copy(), get_past_scenario(scenario, branch.time)
+    is_redrawn = scenario.error_model.has_outages and seed != branch.past_seed
+    if not (is_redrawn or _has_log_ended(base, branch.time)):
         return past
     outages = _find_open_outages(base, past, branch.time, times)
     times[outages.link] = outages.end
@@ -138,14 +157,14 @@ def describe_actual_contacts(scenario: Scenario, time: int) -> list[str]:
 
 def sample_branch_crashes(scenario: Scenario, seed: int) -> list[Crash]:
     """Return the crashes that the error model draws."""
-    plan, model, branch = scenario.plan, scenario.error_model, scenario.branch
+    plan, model = scenario.plan, scenario.error_model
     crashes = sample_crashes(plan, model, seed)
-    if branch is None:
-        return crashes
-    past = sample_crashes(plan, model, branch.past_seed)
-    return [item for item in past if item.time < branch.time] + [
-        item for item in crashes if item.time >= branch.time
-    ]
+    for branch in reversed(_list_seed_branches(scenario)):
+        past = sample_crashes(plan, model, branch.past_seed)
+        crashes = [item for item in past if item.time < branch.time] + [
+            item for item in crashes if item.time >= branch.time
+        ]
+    return crashes
 
 
 def number_loss_links(base: Scenario) -> IntArray:

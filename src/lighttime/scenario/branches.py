@@ -3,7 +3,7 @@
 journal/whatif.md has the reasons for this design.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any, Final
@@ -71,15 +71,27 @@ def describe_immutable_key(key: str) -> str:
     return f"{key} cannot change during a run; set it in the scenario, or compare it with --at 0"
 
 
-def get_base_scenario(scenario: Scenario) -> Scenario:
-    """Return `scenario` without its branch and the change of that branch."""
-    if (branch := scenario.branch) is None:
+def get_past_scenario(scenario: Scenario, time: int) -> Scenario:
+    """Return `scenario` without the branches from `time` on, and without their changes."""
+    branch = next((item for item in scenario.list_branches() if item.time >= time), None)
+    if branch is None:
         return scenario
     plan = replace(
         scenario.plan, contacts=branch.contacts, schedule=branch.schedule, flows=branch.flows
     )
-    inputs = structs.asdict(branch.inputs)
-    return replace(scenario, plan=plan, revisions=branch.revisions, branch=None, **inputs)
+    return replace(
+        scenario,
+        plan=plan,
+        revisions=branch.revisions,
+        scripted_changes=tuple(item for item in scenario.scripted_changes if item.time < time),
+        branch=None,
+        **structs.asdict(branch.inputs),
+    )
+
+
+def get_base_scenario(scenario: Scenario) -> Scenario:
+    """Return `scenario` without `Scenario.branch` and the change of that branch."""
+    return get_past_scenario(scenario, scenario.branch.time) if scenario.branch else scenario
 
 
 def remove_change(scenario: Scenario) -> Scenario:
@@ -172,7 +184,9 @@ def resolve_cancellation(scenario: Scenario, table: CancellationTable, time: int
 
 
 def resolve_fault(scenario: Scenario, table: FaultTable, time: int) -> list[LinkFault] | Crash:
-    """Return the effect of `table`. An outage or a change starts at `time` by default."""
+    """Return the effect of `table`. An outage, a change or a crash starts at `time` by default."""
+    if table.kind == "crash" and table.at is None:
+        table = structs.replace(table, at=time)
     if table.kind in ("outage", "change") and table.start is None:
         table = structs.replace(table, start=time)
     scheduled = restore_schedule(scenario)
@@ -312,6 +326,10 @@ def _build_branch(base: Scenario, change: Change, time: int, past_seed: int) -> 
         check_product_rule(rule, base.plan, time)
     cuts = [resolve_cancellation(base, table, time) for table in change.cancellations]
     if (extended := _add_links(base, change.new_contacts)) is not base:
+        if base.scripted_changes:  # their tables need the link too
+            extended = edit_unchanged_scenario(
+                base, partial(_add_links, contacts=change.new_contacts)
+            )
         old, new = (
             compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
             for plan in (base.plan, extended.plan)
@@ -347,6 +365,57 @@ def _build_branch(base: Scenario, change: Change, time: int, past_seed: int) -> 
     )
 
 
+def script_branch(scenario: Scenario, keeps_seed: bool) -> Scenario:
+    """Return `scenario` with its branch, if it has one, as the last of its scripted changes."""
+    if (branch := scenario.branch) is None:
+        return scenario
+    if keeps_seed:
+        branch = structs.replace(branch, past_seed=0, keeps_seed=True)
+    return replace(scenario, scripted_changes=(*scenario.scripted_changes, branch), branch=None)
+
+
+def _append_changes(scenario: Scenario, branches: Iterable[Branch]) -> Scenario:
+    for item in branches:
+        branched = _build_branch(scenario, item.change, item.time, item.past_seed)
+        scenario = script_branch(branched, item.keeps_seed)
+    return scenario
+
+
+def edit_unchanged_scenario(scenario: Scenario, edit: Callable[[Scenario], Scenario]) -> Scenario:
+    """Apply `edit` to `scenario` without its branches, and then their changes again."""
+    edited = _append_changes(edit(get_past_scenario(scenario, 0)), scenario.scripted_changes)
+    branch = scenario.branch
+    return branch_scenario(edited, branch.change, branch.past_seed) if branch else edited
+
+
+def insert_scripted_change(scenario: Scenario, change: Change) -> Scenario:
+    """Apply `change` in the order of its time. The branch of `scenario` becomes scripted too."""
+    assert change.time
+    scenario = script_branch(scenario, keeps_seed=False)
+    later = [item for item in scenario.scripted_changes if item.time >= change.time]
+    if later and later[0].time == change.time:
+        time_text = describe_plan_time(scenario.plan, change.time)
+        raise InputError(f"another change takes effect at {time_text}; choose another time")
+    branched = branch_scenario(get_past_scenario(scenario, change.time), change)
+    changed = script_branch(branched, keeps_seed=True)
+    for item in later:
+        try:
+            changed = _append_changes(changed, [item])
+        except InputError as error:
+            time_text = describe_plan_time(scenario.plan, item.time)
+            raise InputError(f"this invalidates the change at {time_text}: {error}") from error
+    return changed
+
+
+def require_later_time(scenario: Scenario, time: int) -> None:
+    """Raise `InputError` unless a branch at `time` follows the scripted changes of `scenario`."""
+    if scenario.scripted_changes and time <= (last_time := scenario.scripted_changes[-1].time):
+        raise InputError(
+            f"the scenario has a change at {describe_plan_time(scenario.plan, last_time)}; "
+            "expected a later time"
+        )
+
+
 def branch_scenario(scenario: Scenario, change: Change, past_seed: int | None = None) -> Scenario:
     """Apply the timed fields of `change`, and keep the past of `past_seed` for every seed.
 
@@ -361,6 +430,7 @@ def branch_scenario(scenario: Scenario, change: Change, past_seed: int | None = 
             f"the scenario already has a [branch] at {describe_plan_time(plan, branch.time)}, "
             "and can have only one; use that time"
         )
+    require_later_time(scenario, time)
     changes = [branch.change, change] if branch else [change]
     fields: dict[str, Any] = {
         name: tuple(item for part in changes for item in getattr(part, name))

@@ -19,7 +19,7 @@ from lighttime.plan.document import (
 )
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import UNSTATED, Plan
-from lighttime.plan.settings_file import apply_settings_table, load_settings
+from lighttime.plan.settings_file import apply_settings_table, describe_unused_patterns, load_settings
 from lighttime.plan.units import format_count, format_duration
 from lighttime.scenario.branches import (
     branch_scenario,
@@ -219,6 +219,15 @@ class ChangeReader:
                         "cannot be dropped, but can get a lower priority"
                     )
         return rules
+
+    def report_unused_patterns(self, change: Change, key_path: KeyPath) -> None:
+        """Report the settings of a valid `change` that would silently change nothing."""
+        settings, plan = self._scenario.settings, self._scenario.plan
+        known_warnings = describe_unused_patterns(settings, plan)
+        changed = load_settings(assignments=change.assignments, base=settings)
+        for text in describe_unused_patterns(changed, plan):
+            if text not in known_warnings:
+                self._document.report_problem((*key_path, "settings"), text)
 
     def read_change(self, table: ChangeTable, key_path: KeyPath, description: str) -> Change:
         """Return the valid parts of `table`."""

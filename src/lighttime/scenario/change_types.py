@@ -106,13 +106,19 @@ class Branch(msgspec.Struct, frozen=True, eq=False):
     revisions: list[PlanRevision]
     flows: list[Flow]
     inputs: ContactInputs
+    keeps_seed: bool = False  # one seed holds before and after `time`, and `past_seed` is unused
+
+    def get_past_seed(self, later_seed: int) -> int:
+        """Return the seed before `time`, if `later_seed` holds from then on."""
+        return later_seed if self.keeps_seed else self.past_seed
 
 
 class ResolvedBranch(msgspec.Struct, frozen=True, eq=False):
     """What the nodes of a run know before and after `source.time`."""
 
     source: Branch  # its flows are the forecast before that time, resolved like `Plan.flows`
-    radio: ContactTable  # replaces `RunConfig.radio` before that time
-    settings: Settings  # replace `RunConfig.settings` from that time on
+    radio: ContactTable  # replaces `RunConfig.radio` from the previous branch to that time
+    settings: Settings  # replace `RunConfig.settings` from that time to the next branch
     loss_links: IntArray  # by link: its index for the loss model, which added links do not shift
-    priority_changes: list[PriorityChange] = []  # of the submissions before that time
+    # Of the submissions before that time, including what the earlier branches made of them.
+    priority_changes: list[PriorityChange] = []

@@ -13,7 +13,7 @@ from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings, split_assignment
 from lighttime.plan.submissions import attach_submissions, scale_traffic
-from lighttime.scenario.branches import branch_scenario, get_base_scenario
+from lighttime.scenario.branches import branch_scenario, edit_unchanged_scenario
 from lighttime.scenario.change_types import AddedContact as AddedContact
 from lighttime.scenario.change_types import Change as Change
 from lighttime.scenario.faults import build_pass_faults
@@ -198,9 +198,7 @@ def change_scenario(scenario: Scenario, change: Change) -> Scenario:
     """Apply all of `change` except the assignments that `change_settings` applies."""
     scenario = relax_scenario(scenario, change.relaxations)
     if change.edits_base:
-        branch, scenario = scenario.branch, _edit_base(get_base_scenario(scenario), change)
-        if branch:
-            scenario = branch_scenario(scenario, branch.change, branch.past_seed)
+        scenario = edit_unchanged_scenario(scenario, partial(_edit_base, change=change))
     return scenario if change.time is None else branch_scenario(scenario, change)
 
 

@@ -26,6 +26,7 @@ from lighttime.plan.settings_file import apply_settings_table, load_settings
 from lighttime.plan.toml_file import read_toml
 from lighttime.plan.units import describe_duration, format_duration, parse_duration
 from lighttime.scenario import schema
+from lighttime.scenario.branches import require_later_time, script_branch
 from lighttime.scenario.change_files import (
     ChangeReader,
     apply_option,
@@ -387,8 +388,14 @@ class _ScenarioLoader:
         contacts = tuple(row for row in future if row.start < row.end)
         return replace(scenario, candidate_contacts=contacts)
 
-    def _apply_branch(self, scenario: Scenario) -> Scenario:
-        key_path, item = ("branch",), self.table.branch
+    def _apply_branches(self, scenario: Scenario) -> Scenario:
+        for index, item in enumerate(self.table.changes):
+            keeps_seed = not (isinstance(item, dict) and "past_seed" in item)
+            branched = self._apply_branch(scenario, ("changes", index), item)
+            scenario = script_branch(branched, keeps_seed)
+        return self._apply_branch(scenario, ("branch",), self.table.branch)
+
+    def _apply_branch(self, scenario: Scenario, key_path: KeyPath, item: object) -> Scenario:
         if item is None or self.problems:
             return scenario
         if isinstance(item, dict) and not replace_dates(self.document, key_path, item, self.epoch):
@@ -397,6 +404,11 @@ class _ScenarioLoader:
             return scenario
         if not 0 <= (time := table.at - scenario.start) < scenario.plan.end:
             self.document.report_problem((*key_path, "at"), "at: expected a time within the plan")
+            return scenario
+        try:
+            require_later_time(scenario, time)
+        except InputError as error:
+            self.document.report_problem((*key_path, "at"), f"at: {error}")
             return scenario
         reader = ChangeReader(self.document, self.directory, scenario, time)
         change = reader.read_change(table, key_path, "")
@@ -481,7 +493,7 @@ class _ScenarioLoader:
             first_day=self.first_day,
         )
         scenario = reduce_to_usable_time(scenario, self.table.acquisition_time)
-        scenario = self._apply_branch(self._add_candidates(shift_scenario(scenario, start)))
+        scenario = self._apply_branches(self._add_candidates(shift_scenario(scenario, start)))
         self.warnings += [f"{planned.path}: {text}" for text in list_loss_warnings(scenario.plan)]
         return replace(scenario, warnings=group_messages(self.warnings))
 

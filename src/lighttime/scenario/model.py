@@ -40,12 +40,17 @@ class Scenario:
     # For further plan files: the rate and delay of `[files]`, and the day number at the epoch.
     plan_options: PlanOptions = NO_OPTIONS
     first_day: int | None = None
-    branch: Branch | None = None  # the other fields already have its change
+    # The `[[changes]]`, by time, and then the `[branch]`. The other fields already have them all.
+    scripted_changes: tuple[Branch, ...] = ()
+    branch: Branch | None = None
 
     @property
     def start(self) -> int:
         """The time in the scenario's files that is plan time 0."""
         return self.uncut.start if self.uncut else 0
+
+    def list_branches(self) -> list[Branch]:
+        return [*self.scripted_changes, *filter(None, [self.branch])]
 
     def get_contact_inputs(self) -> ContactInputs:
         return ContactInputs(*(getattr(self, name) for name in ContactInputs.__struct_fields__))

@@ -13,12 +13,13 @@ from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.overrides import matches_pattern
-from lighttime.plan.priority_changes import PriorityChange
+from lighttime.plan.priority_changes import PriorityChange, PriorityTable
 from lighttime.plan.submissions import attach_submissions
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.schema import ProductTable
 
 _DROPPED: Final = -1  # instead of a priority
+_UNCHANGED: Final = -2
 
 
 class FlowPart(NamedTuple):
@@ -94,26 +95,36 @@ def check_product_rule(rule: ProductTable, plan: Plan, time: int) -> None:
 
 
 def list_priority_changes(
-    flows: Sequence[Flow], rules: Sequence[ProductTable], time: int
+    flows: Sequence[Flow],
+    rules: Sequence[ProductTable],
+    time: int,
+    earlier_changes: Sequence[PriorityChange] = (),
 ) -> list[PriorityChange]:
-    """Return what `rules` make of the submissions before `time`, which stay in their flows."""
-    changes = []
+    """Return what `rules` make of the submissions before `time`, which stay in their flows.
+
+    The result also covers `earlier_changes`, even where a rule restores the flow's priority.
+    """
+    changes, earlier_streams = [], PriorityTable([*earlier_changes]).streams
     for stream, flow in enumerate(flows):
-        count, priorities = _count_past_rows(flow, time), None
-        for rule in rules:
-            if not (count and rule.priority and _matches_flow(rule, flow)):
-                continue
-            if priorities is None:  # a periodic flow changes as a whole
-                priorities = np.full(count if flow.submissions else 1, flow.priority)
+        count = _count_past_rows(flow, time)
+        flow_rules = [rule for rule in rules if rule.priority and _matches_flow(rule, flow)]
+        if not (count and (flow_rules or stream in earlier_streams)):
+            continue
+        # A periodic flow changes as a whole.
+        priorities = np.full(count if flow.submissions else 1, _UNCHANGED)
+        for _, first, end, priority in earlier_streams.get(stream, []):
+            priorities[first:end] = priority
+        was_unchanged = priorities == _UNCHANGED
+        for rule in flow_rules:
             is_match = _match_rows(rule, flow)[:count] if flow.submissions else rule.name is None
             priorities[is_match] = PRIORITY_NAMES.index(rule.priority)
-        if priorities is not None:
-            starts = np.flatnonzero(np.diff(priorities, prepend=-1)).tolist()
-            changes += [
-                PriorityChange(stream, first, end, priorities.item(first))
-                for first, end in pairwise([*starts, count])
-                if priorities[first] != flow.priority
-            ]
+        priorities[was_unchanged & (priorities == flow.priority)] = _UNCHANGED
+        starts = [0, *(np.flatnonzero(np.diff(priorities)) + 1).tolist()]
+        changes += [
+            PriorityChange(stream, first, end, priorities.item(first))
+            for first, end in pairwise([*starts, count])
+            if priorities[first] != _UNCHANGED
+        ]
     return changes
 
 
@@ -160,13 +171,15 @@ def split_flows(flows: Sequence[Flow], rules: Sequence[ProductTable], time: int)
     Each of `flows` keeps its index, and its sequence numbers before `time`. The submissions with
     another priority form further flows of the same class.
     """
-    kept_parts, moved_parts = [], []
+    kept_parts, moved_parts, used_names = [], [], {flow.name for flow in flows}
     for index, flow in enumerate(flows):
         for priority, (part, rows) in _split_flow(flow, rules, time).items():
             if priority == flow.priority:
                 kept_parts.append(FlowPart(part, index, rows))
             elif priority != _DROPPED:
                 name = f"{flow.name} (as {PRIORITY_NAMES[priority]})"
+                if name in used_names:  # by an earlier branch
+                    name += f" {len(flows) + len(moved_parts)}"
                 part = structs.replace(
                     part, name=name, shared_class=flow.class_name, priority=priority
                 )

@@ -8,6 +8,7 @@ from msgspec import structs
 from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.model import Flow
 from lighttime.plan.overrides import get_flow_settings
+from lighttime.scenario.change_types import Branch, ResolvedBranch
 from lighttime.scenario.intervals import find_passes, remove_windows
 from lighttime.scenario.model import ContactInputs, ErrorModel, LinkFault, Scenario
 from lighttime.scenario.run_config import RunConfig
@@ -36,13 +37,16 @@ def rebuild_scenario(run_config: RunConfig) -> Scenario:
             flow = flow.replace_lifetime(default_lifetime)
         return structs.replace(flow, max_fragment_size=UNLIMITED, leading_row_count=0)
 
-    branch = run_config.branch.source if run_config.branch else None
+    def restore_branch(branch: ResolvedBranch) -> Branch:
+        return structs.replace(branch.source, flows=[*map(restore_flow, branch.source.flows)])
+
     return Scenario(
         run_config.name,
         replace(plan, flows=[*map(restore_flow, plan.flows)]),
         settings=settings,
         seed=run_config.seed,
         revisions=run_config.revisions,
-        branch=branch and structs.replace(branch, flows=[*map(restore_flow, branch.flows)]),
+        scripted_changes=tuple(map(restore_branch, run_config.scripted_changes)),
+        branch=restore_branch(run_config.branch) if run_config.branch else None,
         **structs.asdict(inputs),
     )

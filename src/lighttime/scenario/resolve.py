@@ -1,6 +1,6 @@
 """Resolution of a scenario and the run options into a `RunConfig`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -31,7 +31,7 @@ from lighttime.scenario.branch_samples import (
 )
 from lighttime.scenario.branches import (
     describe_immutable_key,
-    get_base_scenario,
+    get_past_scenario,
     list_immutable_keys,
 )
 from lighttime.scenario.change_types import Branch, ResolvedBranch
@@ -84,8 +84,8 @@ def resolve_plan(
 def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
     """Return `RunConfig.radio` and `RunConfig.actual`."""
     radio = planned = scenario.plan.contacts
-    if scenario.branch:
-        actual = sample_branch_contacts(scenario, scenario.branch, seed)
+    if scenario.list_branches():
+        actual = sample_branch_contacts(scenario, seed)
     else:
         actual = scenario.actual or sample_actual_contacts(
             scenario.plan, scenario.error_model, seed
@@ -121,8 +121,9 @@ def _find_unplanned_time(scenario: Scenario) -> ContactTable | None:
     return unplanned if len(unplanned.start) else None
 
 
-def _merge_crashes(crashes: list[Crash], plan_end: int) -> list[Crash]:
-    """Sort `crashes` by time, and merge overlapping or adjacent downtimes of one node."""
+def resolve_crashes(scenario: Scenario, seed: int) -> list[Crash]:
+    """Return `RunConfig.crashes`. Overlapping or adjacent downtimes of one node are merged."""
+    crashes, plan_end = scenario.crashes + sample_branch_crashes(scenario, seed), scenario.plan.end
     merged: list[Crash] = []
     for crash in sorted(crashes, key=lambda crash: (crash.node, crash.time)):
         last = merged[-1] if merged else None
@@ -164,19 +165,44 @@ def _plan_revision(
     return structs.replace(revision, routing_tables=tables)
 
 
-def _resolve_branch(
-    scenario: Scenario, source: Branch, settings: Settings, radio: ContactTable
-) -> ResolvedBranch:
-    base = get_base_scenario(scenario)
-    later_settings = load_settings(assignments=source.change.assignments, base=settings)
-    raise_problems([*map(describe_immutable_key, list_immutable_keys(settings, later_settings))])
-    base_radio = resolve_contacts(base, source.past_seed)[0]
-    # A replay that tests a cause may have edited the past itself.
-    differences = subtract_contacts(radio, base_radio), subtract_contacts(base_radio, radio)
-    is_past_edited = any((table.start < source.time).any() for table in differences)
-    known_radio = radio if is_past_edited else base_radio
-    changes = list_priority_changes(source.flows, source.change.products, source.time)
-    return ResolvedBranch(source, known_radio, later_settings, number_loss_links(base), changes)
+def _resolve_past_radios(scenario: Scenario, seed: int, radio: ContactTable) -> list[ContactTable]:
+    """Return `ResolvedBranch.radio` of each branch. `radio` holds after the last."""
+    radios = []
+    for source in reversed(scenario.list_branches()):
+        seed = source.get_past_seed(seed)
+        base_radio = resolve_contacts(get_past_scenario(scenario, source.time), seed)[0]
+        # A replay that tests a cause may have edited the past itself.
+        differences = subtract_contacts(radio, base_radio), subtract_contacts(base_radio, radio)
+        is_past_edited = any((table.start < source.time).any() for table in differences)
+        radios.append(radio := radio if is_past_edited else base_radio)
+    return radios[::-1]
+
+
+def _resolve_branches(
+    scenario: Scenario,
+    sources: list[Branch],
+    plan: Plan,
+    settings: Settings,
+    radios: list[ContactTable],
+) -> tuple[list[ResolvedBranch], list[Plan]]:
+    """Return the branches, and `plan` with the forecast before each and after the last.
+
+    `plan` has the forecast of plan time 0, which includes the change of a branch at that time.
+    """
+    branches, plans, changes = [], [plan], list[PriorityChange]()
+    loss_links = number_loss_links(get_past_scenario(scenario, 0)) if sources else np.arange(0)
+    for source, radio in zip(sources, radios, strict=True):
+        rules, earlier_settings = source.change.products, settings
+        settings = load_settings(assignments=source.change.assignments, base=settings)
+        immutable_keys = list_immutable_keys(earlier_settings, settings)
+        raise_problems([*map(describe_immutable_key, immutable_keys)])
+        if source.time:
+            source = structs.replace(source, flows=plan.flows)
+            changes = list_priority_changes(plan.flows, rules, source.time, changes)
+            plan = replace(plan, flows=change_products(plan.flows, rules, source.time))
+        branches.append(ResolvedBranch(source, radio, settings, loss_links, changes))
+        plans.append(plan)
+    return branches, plans
 
 
 def _remove_reservations(revision: PlanRevision, changes: list[PriorityChange]) -> PlanRevision:
@@ -202,10 +228,12 @@ def build_run_config(
     load: float = 1.0,
     fast_forward: int = 0,
     build_tables: TableBuilder | None = None,
+    past_revisions: Sequence[PlanRevision] = (),
 ) -> RunConfig:
     """Resolve `scenario`. `settings` and `seed` replace its own; `duration` is in nanoseconds.
 
-    `build_tables` replaces `build_routing_tables`, for example with a cache.
+    `build_tables` replaces `build_routing_tables`, for example with a cache. `past_revisions` are
+    the first revisions of the result, or its only plan, if another run has resolved them.
     """
     build_tables = build_tables or build_routing_tables
     settings = settings or scenario.settings
@@ -220,36 +248,39 @@ def build_run_config(
     if not 0 <= fast_forward < scenario.plan.end:
         plan_end = format_duration(scenario.plan.end)
         raise InputError(f"--fast-forward must be before the plan's end at {plan_end}")
-    source, branch = scenario.branch, None
+    sources = scenario.list_branches()
+    has_initial_branch = bool(sources) and not sources[0].time
     radio, actual = resolve_contacts(scenario, seed)
     # The first plan and forecast determine the input buffers and the fragment sizes.
-    first = get_base_scenario(scenario) if source else scenario
-    if source and not source.time:
-        first = replace(scenario, plan=replace(scenario.plan, flows=source.flows))
+    first_plan = get_past_scenario(scenario, 1).plan
+    if has_initial_branch:
+        first_plan = replace(first_plan, flows=sources[0].flows)
     plan = replace(
-        resolve_plan(first.plan, settings, duration, load),
+        resolve_plan(first_plan, settings, duration, load),
         contacts=scenario.plan.contacts,
         schedule=scenario.plan.schedule,
     )
-    if source and not source.time:
-        source = structs.replace(source, flows=plan.flows)
-        plan = replace(plan, flows=change_products(plan.flows, source.change.products, 0))
-    plan, routing_tables = _plan_first_revision(scenario, plan, settings, build_tables)
-    if source:
-        source = structs.replace(source, flows=plan.flows) if source.time else source
-        branch = _resolve_branch(scenario, source, settings, radio)
+    if has_initial_branch:
+        sources[0] = structs.replace(sources[0], flows=plan.flows)
+        plan = replace(plan, flows=change_products(plan.flows, sources[0].change.products, 0))
+    build_first = (lambda *_: past_revisions[0].routing_tables) if past_revisions else build_tables
+    plan, routing_tables = _plan_first_revision(scenario, plan, settings, build_first)
+    radios = _resolve_past_radios(scenario, seed, radio)
+    branches, plans = _resolve_branches(scenario, sources, plan, settings, radios)
     revisions = [
         structs.replace(item, routing_tables=routing_tables) for item in scenario.revisions[:1]
     ]
-    first_plan = plan
-    if source and source.time:
-        plan = replace(plan, flows=change_products(plan.flows, source.change.products, source.time))
-    for revision in scenario.revisions[1:]:
-        if branch and revision.time >= branch.source.time:
-            planned = _plan_revision(scenario, plan, branch.settings, revision, build_tables)
+    revisions += past_revisions[1:]
+    for revision in scenario.revisions[len(revisions) :]:
+        if count := sum(source.time <= revision.time for source in sources):
+            branch = branches[count - 1]
+            planned = _plan_revision(
+                scenario, plans[count], branch.settings, revision, build_tables
+            )
             revisions.append(_remove_reservations(planned, branch.priority_changes))
         else:
-            revisions.append(_plan_revision(scenario, first_plan, settings, revision, build_tables))
+            revisions.append(_plan_revision(scenario, plan, settings, revision, build_tables))
+    plan = plans[-1]
     raise_problems(check_backlog_storage(scenario, plan, settings))
     raise_problems(check_backlog_deadlock(scenario, plan, settings))
     return RunConfig(
@@ -257,7 +288,7 @@ def build_run_config(
         plan=plan,
         radio=radio,
         actual=actual,
-        crashes=_merge_crashes(scenario.crashes + sample_branch_crashes(scenario, seed), plan.end),
+        crashes=resolve_crashes(scenario, seed),
         settings=settings,
         seed=seed,
         payload_mode=payload_mode,
@@ -268,5 +299,6 @@ def build_run_config(
         revisions=revisions,
         routing_tables={} if revisions else routing_tables,
         contact_inputs=scenario.get_contact_inputs(),
-        branch=branch,
+        scripted_changes=tuple(branches[: len(scenario.scripted_changes)]),
+        branch=branches[-1] if scenario.branch else None,
     )

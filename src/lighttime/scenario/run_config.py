@@ -95,7 +95,11 @@ class RunConfig:
     cancelling_outages: list[CancellingOutage] = field(default_factory=list)
     # For replays with other passes. None with `tune --target`, and in version 0.3.0 or earlier.
     contact_inputs: "ContactInputs | None" = None
+    scripted_changes: "tuple[ResolvedBranch, ...]" = ()  # see `Scenario.scripted_changes`
     branch: "ResolvedBranch | None" = None
+
+    def list_branches(self) -> "list[ResolvedBranch]":
+        return [*self.scripted_changes, *filter(None, [self.branch])]
 
     def list_revisions(self, node: int) -> list[PlanRevision]:
         """Return the plans that `node` knows, by time; the first is from time 0."""

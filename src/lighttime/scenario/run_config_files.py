@@ -32,7 +32,7 @@ from lighttime.scenario.run_config import (
 
 FORMAT_VERSION: Final = 3
 _FIRST_CHECKSUM_VERSION: Final = 3
-_CHECKSUMS_NAME: Final = "checksums.json"
+CHECKSUMS_NAME: Final = "checksums.json"
 _MANIFEST_NAME: Final = "replay.json"
 _PACKED_NAME: Final = "packed"
 _TABLE_COLUMNS: Final = ("offsets", *CONTACT_COLUMNS)
@@ -75,6 +75,7 @@ class _RunConfigFields(msgspec.Struct):
     load: float = 1.0
     cancelling_outages: list[CancellingOutage] = []
     contact_inputs: ContactInputs | None = None
+    scripted_changes: tuple[ResolvedBranch, ...] = ()
     branch: ResolvedBranch | None = None
 
 
@@ -94,10 +95,15 @@ class _ArrayPacker:
     def __init__(self) -> None:
         self.parts: list[NDArray[np.uint8]] = []
         self._size = 0
+        # By identity, with the array that keeps it unique. Branches share most of their tables.
+        self._locations: dict[int, tuple[NDArray[Any], dict[str, object]]] = {}
 
     def add_array(self, array: NDArray[Any]) -> dict[str, object]:
         """Append `array`, 8-byte aligned, and return the `np.ndarray` arguments that locate it."""
+        if id(array) in self._locations:
+            return self._locations[id(array)][1]
         location = {"shape": array.shape, "dtype": array.dtype.str, "offset": self._size}
+        self._locations[id(array)] = array, location
         padding = np.zeros(-array.nbytes % 8, dtype=np.uint8)
         self.parts += [array.ravel().view(np.uint8), padding]
         self._size += array.nbytes + len(padding)
@@ -110,6 +116,8 @@ def _expand_defaults(value: object) -> object:
         value = msgspec.structs.asdict(value)
     if isinstance(value, dict):
         return {key: _expand_defaults(item) for key, item in value.items()}
+    if isinstance(value, tuple) and value and isinstance(value[0], ResolvedBranch):
+        return [*map(_expand_defaults, value)]
     return value
 
 
@@ -150,7 +158,7 @@ def save_run_config(run_config: RunConfig, directory: Path) -> None:
         path = directory / f"{name}.npy"
         np.save(path, array, allow_pickle=False)
         checksums[path.name] = _compute_checksum(path)
-    (directory / _CHECKSUMS_NAME).write_bytes(msgspec.json.encode(checksums))
+    (directory / CHECKSUMS_NAME).write_bytes(msgspec.json.encode(checksums))
     # Clients read the manifest as soon as it exists.
     with replace_file(directory / _MANIFEST_NAME, sync=False) as temporary_path:
         temporary_path.write_bytes(encoded)
@@ -168,7 +176,7 @@ def _map_run_config(directory: Path) -> RunConfig:
     def verify_file(name: str) -> Path:
         if checksums is not None and checksums.get(name) != _compute_checksum(directory / name):
             raise ValueError(
-                f"{name} does not match {_CHECKSUMS_NAME}; restore the directory from another "
+                f"{name} does not match {CHECKSUMS_NAME}; restore the directory from another "
                 "copy, such as that of the run directory or of another host"
             )
         return directory / name
@@ -190,7 +198,7 @@ def _map_run_config(directory: Path) -> RunConfig:
     if not 1 <= version <= FORMAT_VERSION:
         raise ValueError(f"format_version is {version}, expected 1 to {FORMAT_VERSION}")
     checksums: dict[str, str] | None = None
-    checksums_path = directory / _CHECKSUMS_NAME
+    checksums_path = directory / CHECKSUMS_NAME
     if version >= _FIRST_CHECKSUM_VERSION or checksums_path.exists():  # `version` may be damaged
         checksums = msgspec.json.decode(checksums_path.read_bytes(), type=dict[str, str])
     verify_file(_MANIFEST_NAME)

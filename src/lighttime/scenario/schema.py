@@ -163,6 +163,7 @@ class ScenarioTable(msgspec.Struct, kw_only=True):
     policies: list[Any] = []
     faults: list[Any] = []
     plan_updates: list[Any] = []
+    changes: list[Any] = []
     branch: Any = None
 
 

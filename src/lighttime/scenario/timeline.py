@@ -32,16 +32,16 @@ class Stage(NamedTuple):
 
 
 def _list_stages(run_config: RunConfig) -> list[Stage]:
-    branch, flows = run_config.branch, run_config.plan.flows
-    last = Stage(0, run_config.radio, run_config.settings, flows, run_config.seed, [])
-    if branch is None:
-        return [last]
-    source = branch.source
-    past_flows = source.flows if source.change.products else flows
-    first = Stage(0, branch.radio, run_config.settings, past_flows, source.past_seed, [])
-    changes = branch.priority_changes
-    last = last._replace(time=source.time, settings=branch.settings, priority_changes=changes)
-    return [first, last] if source.time else [last]
+    stages = []  # the latest first
+    radio, flows, seed = run_config.radio, run_config.plan.flows, run_config.seed
+    for branch in reversed(run_config.list_branches()):
+        source, settings, changes = branch.source, branch.settings, branch.priority_changes
+        stages.append(Stage(source.time, radio, settings, flows, seed, changes))
+        radio, seed = branch.radio, source.get_past_seed(seed)
+        flows = source.flows if source.change.products else flows
+    if not stages or stages[-1].time:
+        stages.append(Stage(0, radio, run_config.settings, flows, seed, []))
+    return stages[::-1]
 
 
 class Timeline:

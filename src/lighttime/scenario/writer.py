@@ -27,7 +27,7 @@ from lighttime.plan.toml_file import format_toml
 from lighttime.plan.units import format_duration
 from lighttime.scenario import schema
 from lighttime.scenario.backlog_table import tabulate_backlog
-from lighttime.scenario.branches import get_base_scenario
+from lighttime.scenario.branches import get_past_scenario
 from lighttime.scenario.change_files import shift_table
 from lighttime.scenario.change_types import NewContact
 from lighttime.scenario.contact_list import ContactList, list_table_contacts
@@ -193,34 +193,40 @@ def _format_new_contacts(scenario: Scenario, rows: tuple[NewContact, ...]) -> st
     return _format_contacts(plan, shift_times(contacts, scenario.start))
 
 
-def _format_branch(scenario: Scenario) -> tuple[schema.BranchTable | None, dict[str, str]]:
-    """Return the `[branch]` table of `scenario`, and the text of the files that it names."""
-    if (branch := scenario.branch) is None:
-        return None, {}
-    start, change, files = scenario.start, branch.change, {}
-    if change.new_contacts:
-        files[schema.ADDED_CONTACTS_FILE_NAME] = _format_new_contacts(scenario, change.new_contacts)
-    table = schema.BranchTable(
-        at=branch.time + start,
-        past_seed=branch.past_seed,
-        request_time_reference=[scenario.plan.nodes[node].name for node in scenario.time_reference],
-        add_contacts=next(iter(files), None),
-        settings=list(change.assignments),
-        cancel=[shift_table(item, start) for item in change.cancellations],
-        faults=[shift_table(item, start) for item in change.faults],
-        products=list(change.products),
-    )
-    return table, files
+def _format_branches(scenario: Scenario) -> tuple[list[schema.BranchTable], dict[str, str]]:
+    """Return a table for each branch of `scenario`, and the text of the files that they name."""
+    start, tables, files = scenario.start, [], {}
+    for number, branch in enumerate(scenario.list_branches(), 1):
+        change, name = branch.change, None
+        if change.new_contacts:
+            prefix = "" if branch is scenario.branch else f"change{number}_"
+            name = prefix + schema.ADDED_CONTACTS_FILE_NAME
+            files[name] = _format_new_contacts(scenario, change.new_contacts)
+        table = schema.BranchTable(
+            at=branch.time + start,
+            past_seed=None if branch.keeps_seed else branch.past_seed,
+            add_contacts=name,
+            settings=list(change.assignments),
+            cancel=[shift_table(item, start) for item in change.cancellations],
+            faults=[shift_table(item, start) for item in change.faults],
+            products=list(change.products),
+        )
+        tables.append(table)
+    if tables:  # the reference would apply to the files of the later tables
+        nodes = scenario.plan.nodes
+        tables[-1].request_time_reference = [nodes[node].name for node in scenario.time_reference]
+    return tables, files
 
 
 def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
     """Return the text of each file of `scenario`, by file name."""
-    branch_table, branch_files = _format_branch(scenario)
+    change_tables, branch_files = _format_branches(scenario)
+    branch_table = change_tables.pop() if scenario.branch else None
     names = schema.CCSDS_FILES
     if candidates := scenario.candidate_contacts:
         names = msgspec.structs.replace(names, candidate_passes=schema.CANDIDATES_FILE_NAME)
         branch_files[schema.CANDIDATES_FILE_NAME] = _format_new_contacts(scenario, candidates)
-    scenario = get_base_scenario(scenario)
+    scenario = get_past_scenario(scenario, 0)
     start, cut_plan = scenario.start, scenario.plan
     scenario = restore_schedule(restore_start(scenario))
     plan = scenario.plan
@@ -287,6 +293,7 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         settings=_select_written_settings(scenario),
         faults=_build_fault_tables(scenario),
         plan_updates=updates,
+        changes=change_tables,
         branch=branch_table,
     )
     files |= branch_files

@@ -310,6 +310,7 @@ def _check_changed_flows(shard: Shard, first_bursts: Table) -> None:
     if len(labels):
         parts, priorities = find_changed_priorities(changes, labels)
         is_old = parts.priority == shard.flows.find_flows(parts.stream).priority
+        is_old |= parts.changed_mask >> parts.priority & 1 == 1
         may_be_old = (priorities < 0) | (parts.is_routed == 0)
         is_valid = (parts.priority == priorities) | (is_old & may_be_old)
         shard.findings.require("priority.mislabeled", parts, is_valid)

@@ -26,6 +26,7 @@ from lighttime.ledger.checksum import has_valid_checksum
 from lighttime.ledger.export import get_ledger_path, is_ledger_forced
 from lighttime.plan.constants import SECOND
 from lighttime.plan.file_system import sync_path
+from lighttime.scenario.changed_input import load_current_input
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.errors import StoreError
 
@@ -157,7 +158,7 @@ def _join_evidence(
     first_path = get_ledger_path(run_directory / "ledger", 0)
     if not describe_ledger_damage(run_directory, [0]) and is_ledger_forced(first_path):
         result.tally.add_violations("evidence.forced", 1, [])
-    return build_summary(load_run_config(run_directory / "input"), result, tables)
+    return build_summary(load_current_input(run_directory), result, tables)
 
 
 def _list_nodes(run_directory: Path) -> list[int]:

@@ -10,7 +10,7 @@ import sys
 import threading
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -37,7 +37,8 @@ from lighttime.plan.garbage_collection import reduce_garbage_collection
 from lighttime.plan.memory import release_free_memory
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
-from lighttime.scenario.run_config_files import load_run_config
+from lighttime.scenario.changed_input import list_changes, load_changed_input
+from lighttime.scenario.commands import read_commands
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
 
@@ -132,8 +133,12 @@ def _decode_path(path: bytes) -> Path:
     return Path(os.fsdecode(path))
 
 
-def _load_input(run_directory: Path) -> tuple[RunConfig, FlowTable]:
-    run_config = load_run_config(run_directory / "input")
+def _read_changes(run_directory: Path) -> tuple[str, ...]:
+    return list_changes(read_commands(run_directory))
+
+
+def _load_input(run_directory: Path, changes: tuple[str, ...]) -> tuple[RunConfig, FlowTable]:
+    run_config = load_changed_input(run_directory, changes)
     return run_config, FlowTable(run_config)
 
 
@@ -174,6 +179,10 @@ class _SuspendedTask:
                 return True
         return False
 
+    def close(self) -> None:
+        self._steps.close()
+        self._tail.close()
+
 
 class TaskRunner:
     """Runs tasks, and caches the files that they have in common.
@@ -183,10 +192,11 @@ class TaskRunner:
 
     def __init__(self, add_progress: Callable[[float], None] = lambda _: None) -> None:
         self._add_progress = add_progress
-        self._load_input = cache(_load_input)
+        self._load_input = lru_cache(maxsize=1)(_load_input)
         self._input_lock = threading.Lock()
         self._open_stage = cache(open_stage)
         self._suspended_tasks: dict[str, _SuspendedTask] = {}  # by `repr` of the task
+        self._changes: tuple[str, ...] = ()  # of the input with which those have begun
 
     def run_task(self, task: Task) -> None:
         if isinstance(task, AuditPartitions):
@@ -195,6 +205,7 @@ class TaskRunner:
             with suppress(OSError):  # the store is being replaced
                 self._advance_task(task.task)
         else:
+            self._discard_outdated_tasks(task)
             suspended = self._suspended_tasks.pop(repr(task), None)
             if suspended is None or not suspended.run_remaining_steps():
                 list(self._create_steps(task, read_ledger_chunks))
@@ -202,9 +213,18 @@ class TaskRunner:
     def _get_input(self, run_directory: Path) -> tuple[RunConfig, FlowTable]:
         """Load the input once, however many threads need it."""
         with self._input_lock:
-            return self._load_input(run_directory)
+            return self._load_input(run_directory, _read_changes(run_directory))
+
+    def _discard_outdated_tasks(self, task: StoreTask) -> None:
+        """Make the suspended tasks begin again if an `apply` command has changed the input."""
+        changes = _read_changes(_decode_path(task.run_directory))
+        if changes != self._changes:
+            self._changes = changes
+            while self._suspended_tasks:
+                self._suspended_tasks.popitem()[1].close()
 
     def _advance_task(self, task: StoreTask) -> None:
+        self._discard_outdated_tasks(task)
         if repr(task) not in self._suspended_tasks:
             if isinstance(task, ExportStore):
                 directory = task.store_directory

@@ -1,6 +1,7 @@
 """Calibrates a scenario's error model from a log of flown passes."""
 
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -10,7 +11,7 @@ import polars as pl
 from lighttime.plan.constants import SECOND
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
-from lighttime.scenario.branches import branch_scenario, get_base_scenario
+from lighttime.scenario.branches import edit_unchanged_scenario
 from lighttime.scenario.conditions import DAMAGE_KINDS, MAX_RATE_FACTOR, ErrorModel
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.in_memory import Rows, open_table_files
@@ -103,7 +104,7 @@ def _list_warnings(scenario: Scenario, log: PassLog, comparison: PassComparison)
         warnings.append(
             "the calibrated scenarios omit `actual_contacts`, so that runs draw from the model"
         )
-    if scenario.time_reference and not scenario.branch:
+    if scenario.time_reference and not scenario.list_branches():
         warnings.append(
             "the calibrated scenarios have transmit times, as must the contacts that you add to "
             "them; to keep your own files and times, name error_model.toml under [files] instead"
@@ -112,9 +113,8 @@ def _list_warnings(scenario: Scenario, log: PassLog, comparison: PassComparison)
 
 
 def _replace_error_model(scenario: Scenario, model: ErrorModel) -> Scenario:
-    base = replace(get_base_scenario(scenario), actual=None, error_model=model, warnings=[])
-    branch = scenario.branch
-    return branch_scenario(base, branch.change, branch.past_seed) if branch else base
+    edit = partial(replace, actual=None, error_model=model, warnings=[])
+    return edit_unchanged_scenario(scenario, edit)
 
 
 def calibrate_scenario(

@@ -18,7 +18,7 @@ from lighttime.replay.meter import select_records, stack_rows
 from lighttime.replay.simulation import ReplayLimits, stream_replay
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
-from lighttime.scenario.run_config_files import load_run_config
+from lighttime.scenario.changed_input import load_current_input
 
 PILOT_BURST_COUNT: Final = 30_000
 
@@ -40,7 +40,7 @@ def load_measured_run(run_directory: Path) -> MeasuredRun:
     if any(item.promise == "evidence" for item in read_summary(run_directory).violations):
         raise InputError(f"{run_directory}: the run's ledger is incomplete")
     ledger = open_ledger(run_directory / "ledger")
-    run_config = load_run_config(run_directory / "input")
+    run_config = load_current_input(run_directory)
     if ledger.nodes != list(range(len(run_config.plan.nodes))):
         raise InputError(f"{run_directory / 'ledger'}: expected one file per node")
 

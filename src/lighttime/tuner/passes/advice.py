@@ -56,6 +56,7 @@ def list_candidate_requests(
     losses of the others. A branch draws its own samples, so they lack what `tune` has measured.
     """
     time = scenario.branch.time if scenario.branch else 0
+    keeps_draws &= not scenario.scripted_changes  # no branch can precede them
     inventory = PassInventory(scenario, time)
     if not (tracks := inventory.list_candidates(group_tracks(plan, scenario.candidate_contacts))):
         return []

@@ -54,8 +54,9 @@ def _list_values(minimum: float, maximum: float) -> list[int]:
 
 def _build_rate_quantity(key: str, pattern: str, scenario: Scenario) -> Quantity:
     """The value is the highest planned rate of the links. Their other rates keep their ratio."""
-    if scenario.branch:
-        raise InputError("the rates of a scenario with a [branch] table cannot be scaled")
+    if scenario.list_branches():
+        tables = "a [branch] table" if scenario.branch else "[[changes]]"
+        raise InputError(f"the rates of a scenario with {tables} cannot be scaled")
     plan = scenario.plan
     links = find_links(pattern.strip("\"'"), None, plan)
     table = select_rows(plan.contacts, np.flatnonzero(np.isin(plan.contacts.link, links)))

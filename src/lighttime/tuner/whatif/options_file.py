@@ -9,7 +9,6 @@ import msgspec
 
 from lighttime.plan.document import Document, raise_problems
 from lighttime.plan.errors import InputError
-from lighttime.plan.settings_file import describe_unused_patterns, load_settings
 from lighttime.plan.toml_file import read_toml
 from lighttime.scenario.change_files import ChangeReader
 from lighttime.scenario.change_types import Change
@@ -73,7 +72,6 @@ def _read_document(
         document.report_problem(("options",), f"expected 1 to {MAX_OPTION_COUNT} [[options]]")
     reader = ChangeReader(document, directory, scenario, time)
     changes, used_names = [], set[str]()
-    known_warnings = describe_unused_patterns(scenario.settings, scenario.plan)
     for index, item in enumerate(items[:MAX_OPTION_COUNT]):
         key_path = ("options", index)
         rows = item.get("add_contacts") if isinstance(item, dict) else None
@@ -89,9 +87,6 @@ def _read_document(
         problem_count = len(document.problems)
         changes.append(change := reader.read_change(option, key_path, name))
         if len(document.problems) == problem_count:
-            settings = load_settings(assignments=change.assignments, base=scenario.settings)
-            for text in describe_unused_patterns(settings, scenario.plan):
-                if text not in known_warnings:  # the option would silently change nothing
-                    document.report_problem((*key_path, "settings"), text)
+            reader.report_unused_patterns(change, key_path)
     raise_problems(document.problems)
     return changes, reader.warnings

@@ -1,0 +1,103 @@
+"""Loads the changes of `apply` commands in the running processes (journal/live-changes.md).
+
+The coordinator loads a change first, and then counts it in CHANGE_COUNT. Until then, the nodes of
+its host neither pass the change's load limit, nor promise a time after the change.
+"""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from lighttime.emulator.command_reader import CommandReader
+from lighttime.emulator.context import NodeContext
+from lighttime.emulator.sync.synchronizer import Synchronizer
+from lighttime.emulator.sync.table import CHANGE_COUNT
+from lighttime.plan.constants import NEVER
+from lighttime.scenario.changed_input import (
+    InputBuilder,
+    find_changed_input,
+    list_changes,
+    load_changed_input,
+    select_apply_commands,
+)
+from lighttime.scenario.commands import Command, read_commands
+from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.timeline import Timeline
+
+
+def load_start_config(context: NodeContext) -> RunConfig:
+    """Return the input with which a node recovers from its store."""
+    changes = list_changes(read_commands(context.host_directory))
+    return load_changed_input(context.host_directory, changes) if changes else context.run_config
+
+
+class NodeChangeFollower:
+    def __init__(self, context: NodeContext, sync: Synchronizer) -> None:
+        self._context = context
+        self._sync = sync
+        self._changes: tuple[str, ...] = ()
+        self._granted_count = 0  # of the changes that both the node and its safe time reflect
+        # The least values of the other changes.
+        self.load_limit: int = NEVER
+        self.change_time: int = NEVER
+
+    def read_commands(self, commands: Sequence[Command]) -> None:
+        self._changes = list_changes(commands)
+        for command in select_apply_commands(commands)[self._granted_count :]:
+            self.load_limit = min(self.load_limit, command.load_limit)
+            self.change_time = min(self.change_time, command.time)
+        self._limit_safe_time()
+
+    def load_changes(self) -> None:
+        """Call this between events, after each `Synchronizer.read_input`."""
+        if self.load_limit == NEVER:
+            return
+        sync, context, changes = self._sync, self._context, self._changes
+        if sync.clock.header[CHANGE_COUNT] < len(changes):
+            self._limit_safe_time()
+            return
+        sync.clock.wait_for_wake(0, 0)  # takes the last grant of the former contact graph
+        sync.read_input()
+        self._limit_safe_time()
+        branch_count = len(context.run_config.list_branches()) + len(changes)
+        if len(sync.node.timeline.run_config.list_branches()) < branch_count:
+            sync.node.load_timeline(Timeline(load_changed_input(context.host_directory, changes)))
+        self._granted_count = len(changes)
+        self.load_limit = self.change_time = NEVER
+
+    def _limit_safe_time(self) -> None:
+        clock = self._sync.clock
+        if clock.safe_time > self.load_limit:
+            clock.safe_time = self.load_limit + 1
+
+
+class HostChangeFollower:
+    """The coordinator's input. A host that lacks it builds it in the background."""
+
+    def __init__(self, run_config: RunConfig, directory: Path, status: memoryview) -> None:
+        self._directory = directory
+        self._commands = CommandReader(directory, status)
+        self._builder: InputBuilder | None = None
+        self._target = select_apply_commands(self._commands.log.commands)  # of `_builder`
+        changes = list_changes(self._target)
+        self.run_config = load_changed_input(directory, changes) if changes else run_config
+        self.change_count = len(changes)
+
+    def poll_changes(self) -> int | None:
+        """Update `run_config`, and return the time of its earliest new change, if it has any."""
+        if self._builder is None:
+            if not self._commands.refresh_log():
+                return None
+            self._target = select_apply_commands(self._commands.log.commands)
+            if len(self._target) == self.change_count:
+                return None
+            run_config = find_changed_input(self._directory, list_changes(self._target))
+            if run_config is None:
+                self._builder = InputBuilder(self._directory, list_changes(self._target))
+                return None
+        elif self._builder.process.poll() is None:
+            return None
+        else:
+            run_config, self._builder = self._builder.wait_for_input(), None
+        time = min(command.time for command in self._target[self.change_count :])
+        self.run_config, self.change_count = run_config, len(self._target)
+        return time
