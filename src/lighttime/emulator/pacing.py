@@ -86,3 +86,9 @@ class Pacer:
         if not self.origin:
             return 1.0
         return max(0, -self.measure_lag(min(event_time, self.admission_time - self._period))) / 1e9
+
+
+def bound_admission_delay(speed: float, node_count: int) -> int:
+    """Return the plan time by which an admission time can exceed the clock."""
+    wall_period = max(MIN_ADMISSION_PERIOD, node_count * ADMISSION_PERIOD_PER_NODE)
+    return int(2 * wall_period * speed) + MILLISECOND

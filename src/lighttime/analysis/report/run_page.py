@@ -16,6 +16,12 @@ from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import format_seconds
 from lighttime.analysis.plan_deviations import list_deviations
 from lighttime.analysis.report import summary_blocks
+from lighttime.analysis.report.commands import (
+    build_command_callout,
+    list_command_marks,
+    mark_commands,
+    tabulate_commands,
+)
 from lighttime.analysis.report.figures import TimeScale, build_peak_storage_chart
 from lighttime.analysis.report.link_activity import (
     LinkActivity,
@@ -237,6 +243,8 @@ def build_run_page(
     scope = " until the stop, on the whole plan's contacts" * summary.is_stopped
     caption = f"Capacity bound of the flows{scope}: {capacity.describe_bound()}." * bool(plan.flows)
     time_charts.insert(0, build_delivery_chart(run, scale, capacity.actual_bytes, caption))
+    marks = list_command_marks(run)
+    time_charts = [mark_commands(chart, marks, scale) for chart in time_charts]
     network = build_network_view(run, activity, {item.node for item in diagnoses} - {-1}, scale)
 
     links = _select_airtime_links(summary)
@@ -258,6 +266,7 @@ def build_run_page(
         summary_blocks.tabulate_links(summary, activity),
         summary_blocks.tabulate_nodes(summary),
         outage_table,
+        tabulate_commands(run, marks),
         updates,
         shortened,
     ]
@@ -276,6 +285,7 @@ def build_run_page(
         callouts=[
             *list_callouts(run, findings),
             *list_backlog_callouts(run),
+            *([build_command_callout(run, marks)] if marks else []),
             *([build_update_callout(updates)] if updates.rows else []),
             *_list_deviations(run),
             *([shortened_callout] if shortened.rows else []),

@@ -53,7 +53,7 @@ from lighttime.tuner.whatif.result import (
     WhatIfResult,
     WhatIfSummary,
 )
-from lighttime.tuner.whatif.text import describe_change
+from lighttime.analysis.change_text import describe_change
 
 MAX_DELIVERY_COUNT: Final = 10**9  # products times samples in memory at once; each takes 9 B
 _DIFFERENCE_FIELDS: Final = ("cost", "missed_count", "mean_latency_s")
@@ -127,7 +127,7 @@ def _rank_options(
             if winner_index is None
             else evaluations[winner_index].change.description,
             decided_by=measure or None,
-            changes=describe_change(scenario, item.change),
+            changes=describe_change(scenario.plan, item.change),
             dropped_count=len(dropped),
             dropped_bytes=int(dropped["size"].sum()),
             at_risk_count=item.products.select(is_at_risk.sum()).item(),

@@ -18,32 +18,6 @@ _OPTION_HEADERS: Final = (
 )  # fmt: skip
 
 
-def describe_change(scenario: Scenario, change: Change) -> str:
-    plan = scenario.plan
-
-    def describe_period(table: CancellationTable | FaultTable) -> str:
-        times = {"at": getattr(table, "at", None), "from": table.start, "until": table.end}
-        return "".join(
-            f" {word} {format_time(plan, time)}" for word, time in times.items() if time is not None
-        )
-
-    parts = [f"cancel {item.link}{describe_period(item)}" for item in change.cancellations]
-    if contacts := change.new_contacts:
-        hops = join_names(plan.format_hop(item.source, item.destination) for item in contacts)
-        parts.append(f"add {format_count(len(contacts), 'contact')} on {hops}")
-    parts += [
-        f"{item.kind} fault of {item.link or item.node}{describe_period(item)}"
-        for item in change.faults
-    ]
-    for rule in change.products:
-        subject = " of ".join(filter(None, [rule.name, rule.flow]))
-        parts.append(f"drop {subject}" if rule.drop else f"send {subject} as {rule.priority}")
-    parts += [f"set {assignment}" for assignment in change.assignments]
-    if len(parts) > _MAX_LISTED_COUNT:
-        parts[_MAX_LISTED_COUNT:] = [f"{len(parts) - _MAX_LISTED_COUNT:,} more"]
-    return "; ".join(parts) or "no change"
-
-
 def format_mean(value: float) -> str:
     """Return a mean count, with a decimal place unless it is whole, and never as a false 0."""
     return f"{value:,.0f}" if value == round(value) else f"{value:,.{1 + (abs(value) < 0.1)}f}"
