@@ -82,14 +82,13 @@ def _find_earliest_time(
 
 
 def _describe_early_effect(run_config: RunConfig, limit: int, reached_time: int) -> str:
-    if limit < 0:
+    if limit == -1:
         return "the change would alter what the nodes have known since the start of the run"
-    plan, shortfall = run_config.plan, round_up(reached_time - limit, SECOND)
+    shortfall = round_up(reached_time - limit, SECOND)
     return (
-        f"the change comes too late: the links decide ahead, and need it by "
-        f"{describe_plan_time(plan, limit)}, but the run reaches "
-        f"{describe_plan_time(plan, reached_time)} first; make its times at least "
-        f"{format_duration(shortfall)} later, or omit them"
+        f"this changes the past: by {describe_plan_time(run_config.plan, reached_time)}, when the "
+        "nodes can learn of it, the links have decided the bursts that it affects; make its times "
+        f"at least {format_duration(shortfall)} later, or omit them"
     )
 
 

@@ -14,6 +14,7 @@ from typing import Final
 from lighttime.emulator import heap_template, payload_kernel, payload_mover
 from lighttime.emulator.application import ApplicationPort
 from lighttime.emulator.capture.recorder import capture_node, sync_captures
+from lighttime.emulator.change_followers import load_start_config
 from lighttime.emulator.checkpoints.node_checkpoints import NodeCheckpoints
 from lighttime.emulator.client_protocol import get_client_socket_path
 from lighttime.emulator.client_service import ClientService
@@ -154,7 +155,7 @@ def _create_synchronizer(context: NodeContext, checkpoints: NodeCheckpoints) -> 
     is_paced = not run_config.fast_forward or context.has_left_fast_forward or recovery.has_served
     if not is_paced and DurableState(recovery.records).time < run_config.fast_forward:
         return checkpoints.restore_node(store, bool(recovery.records))
-    node = EmulatedNode(run_config, context.node, store, recovery)
+    node = EmulatedNode(load_start_config(context), context.node, store, recovery)
     context.table.start_times[context.node] = node.now
     if node.has_run or context.has_left_fast_forward:  # the clock starts only once all have run
         node.record_failure(-1, FAILED_PROCESS)

@@ -4,6 +4,8 @@ import tempfile
 from dataclasses import replace
 from pathlib import Path
 
+from msgspec import structs
+
 from lighttime.emulator.divergence import find_load_limit
 from lighttime.plan.errors import InputError
 from lighttime.scenario.formats.times import describe_plan_time
@@ -11,8 +13,25 @@ from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.changed_input import load_current_input
 from lighttime.scenario.resolve import build_run_config
+from lighttime.plan.model import Flow
+from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.timeline import Timeline
 from lighttime.scenario.writer import format_scenario, write_files
+
+
+def _remove_labels(flow: Flow) -> Flow:
+    """Remove what no node reads, and what `--duration` leaves different from the written files."""
+    if flow.submissions is None:
+        return flow
+    rows = structs.replace(flow.submissions, name_bounds=None, name_text=None)
+    return structs.replace(flow, end=0, submissions=rows)
+
+
+def _build_unpaced_timeline(run_config: RunConfig) -> Timeline:
+    timeline = Timeline(replace(run_config, speed=None))
+    stages = timeline.stages
+    stages[:] = [stage._replace(flows=[*map(_remove_labels, stage.flows)]) for stage in stages]
+    return timeline
 
 
 def write_rehearsal(
@@ -28,7 +47,7 @@ def write_rehearsal(
         write_files(Path(name), files)
         written = build_run_config(load_scenario(name), payload_mode=run_config.payload_mode)
     write_files(output_directory, files, overwrite=overwrite)
-    limit = find_load_limit(Timeline(replace(run_config, speed=None)), Timeline(written))
+    limit = find_load_limit(_build_unpaced_timeline(run_config), _build_unpaced_timeline(written))
     if limit == run_config.plan.end:
         return []
     time_text = describe_plan_time(run_config.plan, max(0, limit))

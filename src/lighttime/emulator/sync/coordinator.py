@@ -1,10 +1,12 @@
 """The process that schedules the nodes of one host, and connects them to the other hosts."""
 
 import time
+from dataclasses import replace
 from typing import Final, NoReturn
 
 import numpy as np
 
+from lighttime.emulator.change_followers import HostChangeFollower
 from lighttime.emulator.checkpoints.barrier import CheckpointBarrier, have_nodes_reported
 from lighttime.emulator.context import STATUS_STOP, CoordinatorContext
 from lighttime.emulator.sync.host_exchange import HostExchange
@@ -21,6 +23,7 @@ from lighttime.emulator.sync.scheduler import (
 from lighttime.emulator.sync.slot_control import SlotControl, choose_spin_time, count_runnable_tasks
 from lighttime.emulator.sync.table import (
     CAN_SPIN,
+    CHANGE_COUNT,
     GENERATION,
     HAS_INPUT,
     IS_CLOSING,
@@ -46,7 +49,13 @@ class Coordinator:
         self._sleeper = Sleeper(table, table.coordinator, loop)
         is_local = np.array(context.node_hosts) == context.host
         self._schedule = create_dispatch_state(table, np.flatnonzero(is_local).tolist())
+        self._changes = HostChangeFollower(
+            context.run_config, context.host_directory, context.status
+        )
+        context = replace(context, run_config=self._changes.run_config)
+        self._is_local = is_local
         self._graph = build_contact_graph(context.run_config, is_local)
+        table.header[CHANGE_COUNT] = self._changes.change_count
         self._barrier = (
             CheckpointBarrier(context, self._schedule) if context.can_roll_back() else None
         )
@@ -75,12 +84,25 @@ class Coordinator:
             if time.monotonic_ns() >= status_time:
                 status_time = time.monotonic_ns() + _STATUS_PERIOD
                 self._publish_progress()
+                self._load_changes()
                 counters = self._schedule.counters
                 if not counters[UNREPORTED_COUNT]:  # starting nodes would count as other tasks
                     self._slots.update_slots(count_runnable_tasks(), int(counters[BUSY_COUNT]))
                 if self._status[STATUS_STOP]:
                     self._stop_nodes()
                 self._advance_barrier()
+
+    def _load_changes(self) -> None:
+        """Grant all further times on the contacts of new `apply` commands."""
+        change_time = self._changes.poll_changes()
+        if change_time is None:
+            return
+        self._graph = build_contact_graph(self._changes.run_config, self._is_local)
+        if self._exchange is not None:
+            self._exchange.rounds.load_contacts(self._changes.run_config, change_time)
+        self._table.header[CHANGE_COUNT] = self._changes.change_count
+        for node in self._schedule.nodes.tolist():
+            self._sleeper.wake_process(node, HAS_INPUT)
 
     def _run_scheduler(self, duration: int) -> None:
         descriptor = self._sleeper.wake_descriptor

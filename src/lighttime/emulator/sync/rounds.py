@@ -51,6 +51,12 @@ class Rounds:
         self._latest_numbers = dict.fromkeys(host_nodes, -1)
         self._received: dict[int, dict[int, Round]] = {}  # by number, then by host
 
+    def load_contacts(self, run_config: RunConfig, change_time: int) -> None:
+        """Use the contacts of `run_config`, and withdraw the bounds after they begin to differ."""
+        self._graph = build_contact_graph(run_config, np.ones(len(self._event_times), np.bool_))
+        bounds = self._schedule.reported_bounds
+        bounds[self.remote_nodes] = bounds[self.remote_nodes].clip(max=change_time)
+
     def reconnect_host(self, number: int) -> None:
         """Note a new connection to a host whose last round is `number`."""
         latest_number = max(self.sent.number, number)

@@ -54,6 +54,7 @@ CHECKPOINT_GENERATION: Final = 4  # in this halted generation, each node writes 
 # The `CheckpointId` that the nodes restore or write; the token is 0 until the hosts have chosen.
 CHECKPOINT_NUMBER: Final = 5
 CHECKPOINT_TOKEN: Final = 6
+CHANGE_COUNT: Final = 7  # of the `apply` commands that all further grants reflect
 SLOWEST_NODE: Final = 8
 WAKE_COUNT: Final = 9  # the grants, without extensions for queued nodes; for benchmarks
 WRITTEN_COUNT: Final = 14  # of the checkpoints that the nodes have restored or written
