@@ -239,6 +239,7 @@ EDITS = [
     ("link.untransmitted", "relay", duplicate_record(RELAY, schema.RECEIVE)),
     ("link.unreceived", "relay", remove_records(RELAY, schema.RECEIVE, 0)),
     ("link.unreceived", "crash", remove_records(RELAY, schema.RECEIVE, -1)),
+    ("link.no_downtime", "crash", remove_records(EARTH, schema.RESTART)),
 ]
 
 

@@ -10,6 +10,7 @@ from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.send_queue import SendQueue
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.timeline import Timeline
 from tests.support import audit_cases
 from tests.support.audit_cases import ROVER
 from tests.support.defects.registry import register_defect
@@ -20,6 +21,11 @@ def make_announced_outage_run_config():
     return audit_cases.make_relay_run_config(
         faults=[make_fault("rover", "relay", 50, 100, announced=True)]
     )
+
+
+@register_defect(audit_cases.make_crash_run_config, "link.no_downtime")
+def ignore_crashes(patcher):
+    patcher.replace_attribute(Timeline, "list_crashes", lambda *_: [])
 
 
 @register_defect(audit_cases.make_source_crash_run_config, "custody.reused_id")

@@ -58,4 +58,5 @@ CHECKS: Final = {
     "link.delay": "a delay differs from the actual contact's by more than 1%",
     "link.untransmitted": "received segments match no transmission",
     "link.unreceived": "segments that a loss-free actual contact carried were never received",
+    "link.no_downtime": "a node did not restart from a crash of the scenario or of a command",
 }

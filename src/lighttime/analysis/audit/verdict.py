@@ -17,7 +17,7 @@ from lighttime.analysis.metrics.outcomes import list_undelivered, sum_outcomes
 from lighttime.analysis.metrics.paths import compute_mean_hops
 from lighttime.analysis.metrics.wall_delay import summarize_wall_delay_errors
 from lighttime.analysis.summary import NodeSummary, Restart, Summary
-from lighttime.analysis.tables import Table, concatenate_tables, sort_table
+from lighttime.analysis.tables import Table, concatenate_tables, search_rows, sort_table
 from lighttime.plan.constants import NEVER, SECOND, UNLIMITED
 from lighttime.plan.model import IntArray, Plan
 from lighttime.scenario.run_config import RunConfig
@@ -42,6 +42,17 @@ def _select_restarts(run_config: RunConfig, tables: Evidence, end_times: IntArra
     is_scheduled = np.array([pair in scheduled for pair in pairs], np.bool_)
     is_at_stop = (restarts.scripted != 0) & (restarts.time == end_times[restarts.node])
     return sort_table(restarts[is_scheduled | ~is_at_stop], "time", "node")
+
+
+def _check_crashes(
+    run_config: RunConfig, restarts: Table, end_times: IntArray, findings: Findings
+) -> None:
+    """A node that is down at a stop restarts early, to list its copies."""
+    rows = [(crash.node, crash.time, crash.time + crash.downtime) for crash in run_config.crashes]
+    node, time, end = np.array(rows, np.int64).reshape(-1, 3).T.copy()
+    restart = restarts[search_rows([restarts.node, restarts.time], [node, end])]
+    is_valid = (time >= end_times[node]) | (restart.is_found & (restart.time >= time))
+    findings.require("link.no_downtime", Table(node=node, time=time), is_valid)
 
 
 def _summarize_nodes(
@@ -70,9 +81,10 @@ def build_summary(run_config: RunConfig, result: StageResult, tables: Evidence) 
     findings = Findings(plan)
     check_transit_losses(result, findings)
     check_input_buffers(plan, tables, findings)
+    end_times = sort_table(tables["nodes"], "node").end_time
+    _check_crashes(run_config, tables["restarts"], end_times, findings)
     tally.merge_tally(findings.tally)
     outcomes = tables["outcomes"]
-    end_times = sort_table(tables["nodes"], "node").end_time
     end_time = int(end_times.max())
     outcome_time = int(outcomes.time.max()) if len(outcomes) else NEVER
     links, airtime = summarize_links(run_config, tables["airtime"], end_times)

@@ -99,7 +99,7 @@ class Coordinator:
             return
         self._graph = build_contact_graph(self._changes.run_config, self._is_local)
         if self._exchange is not None:
-            self._exchange.rounds.load_contacts(self._changes.run_config, change_time)
+            self._exchange.load_contacts(self._changes.run_config, change_time)
         self._table.header[CHANGE_COUNT] = self._changes.change_count
         for node in self._schedule.nodes.tolist():
             self._sleeper.wake_process(node, HAS_INPUT)

@@ -22,6 +22,7 @@ from lighttime.emulator.sync.scheduler import UNREPORTED_COUNT, DispatchState
 from lighttime.emulator.sync.table import GENERATION, HAS_INPUT, IS_CLOSING
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import IntArray
+from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER, HEADER_SIZE
 from lighttime.transport.local_sockets import LocalReceiver
@@ -84,7 +85,7 @@ class HostExchange(MeshHandler):
         node_hosts = np.array(context.node_hosts)
         hosts = sorted(set(context.node_hosts) - {context.host})
         self._host_nodes = {host: np.flatnonzero(node_hosts == host) for host in hosts}
-        self.rounds = Rounds(context.run_config, schedule, self._host_nodes)
+        self._rounds = Rounds(context.run_config, schedule, self._host_nodes)
         self._links = {host: HostLink() for host in hosts}
         self._unseen_hosts = set(hosts)
         self._outbox = Outbox(sleeper, loop, list(range(len(node_hosts))))
@@ -119,7 +120,7 @@ class HostExchange(MeshHandler):
             self._table.rows[receivers, HAS_INPUT] = 1
             np.minimum.at(self._schedule.posted_times, receivers, outbox.posts[1::2])
             outbox.posts.clear()
-        self.rounds.apply_round()
+        self._rounds.apply_round()
         return not self._unseen_hosts
 
     def send_output(self, is_busy: bool, bounds: IntArray) -> bool:
@@ -148,14 +149,17 @@ class HostExchange(MeshHandler):
             now >= self._round_time
             and (
                 now >= self._round_time + _MAX_ROUND_DELAY
-                or bounds[self._schedule.nodes].min() >= self.rounds.target_time
+                or bounds[self._schedule.nodes].min() >= self._rounds.target_time
             )
         )
-        if is_due and self._are_frames_posted() and self.rounds.can_start_round():
+        if is_due and self._are_frames_posted() and self._rounds.can_start_round():
             self._round_time = now + _BUSY_ROUND_PERIOD * len(self._links)
             record = self._start_round()
         self._send_batches(mesh, record)
         return bool(record)
+
+    def load_contacts(self, run_config: RunConfig, change_time: int) -> None:
+        self._rounds.load_contacts(run_config, change_time)
 
     def has_delivered_frames(self) -> bool:
         """Return whether all received frames are in the sockets of the nodes."""
@@ -165,7 +169,7 @@ class HostExchange(MeshHandler):
         table, nodes = self._table, self._schedule.nodes
         promised_times = np.maximum(table.promised_times, self._schedule.reported_bounds)
         hello = Hello(
-            round_number=self.rounds.sent.number,
+            round_number=self._rounds.sent.number,
             start_times=table.start_times[nodes].tobytes(),
             promised_times=promised_times[self._host_nodes[peer]].tobytes(),
             incarnation=self._incarnation,
@@ -191,7 +195,7 @@ class HostExchange(MeshHandler):
             if record.event_times:
                 self._note_remote_output()
             self._table.unsynced_times[self._host_nodes[peer]] = record.unsynced_time
-            self.rounds.receive_round(peer, record)
+            self._rounds.receive_round(peer, record)
         elif isinstance(record, HostProgress):
             if self._barrier is not None:
                 self._barrier.receive_progress(peer, record)
@@ -227,13 +231,13 @@ class HostExchange(MeshHandler):
         table.start_times[self._host_nodes[host]] = np.frombuffer(hello.start_times, np.int64)
         promised_times = np.frombuffer(hello.promised_times, np.int64)
         table.promised_times[nodes] = np.maximum(table.promised_times[nodes], promised_times)
-        self.rounds.reconnect_host(hello.round_number)
+        self._rounds.reconnect_host(hello.round_number)
         is_known = hello.peer_incarnation == self._incarnation
         link.resume_messages(hello.incarnation, hello.received_count if is_known else 0)
         assert self._mesh is not None
         while link.batch:
             self._mesh.send(host, _NO_RECORD, link.take_batch(_MAX_UNSENT_SIZE))
-        self._send_record(host, Round(self.rounds.sent.number))
+        self._send_record(host, Round(self._rounds.sent.number))
         self._sent_progress = None
         link.is_ready = True
         self._unseen_hosts.discard(host)
@@ -251,7 +255,7 @@ class HostExchange(MeshHandler):
     def _start_round(self) -> bytes:
         table, nodes = self._table, self._schedule.nodes
         self._receiver.receive_messages()
-        message = self.rounds.start_round(int(table.unsynced_times[nodes].min()))
+        message = self._rounds.start_round(int(table.unsynced_times[nodes].min()))
         if message is None:
             return b""
         if message.event_times and self._context.run_config.speed is not None:
