@@ -246,7 +246,9 @@ def test_option_branches_after_the_changes_of_a_run(rehearsal):
         with pytest.raises(InputError, match="has a change at 33 min 20 s"):
             apply_changes(scenario, at, **OUTAGE)
     contact = {"source": "a", "destination": "c", "start": 3500, "end": 4000, "delay": 1}
-    option = apply_changes(scenario, "3000 s", add_contacts=[contact | {"rate": "1 kbit/s"}], **OUTAGE)
+    option = apply_changes(
+        scenario, "3000 s", add_contacts=[contact | {"rate": "1 kbit/s"}], **OUTAGE
+    )
     run_config = build_run_config(load_changed_scenario(option, option.settings, []), seed=7)
     assert run_config.crashes == [Crash(1, 2000 * SECOND, MINUTE)]
     assert audit_ledgers(run_config, run_in_process(run_config)).has_passed

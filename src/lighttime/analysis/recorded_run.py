@@ -19,9 +19,9 @@ from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.units import describe_duration
+from lighttime.scenario.changed_input import load_current_input
 from lighttime.scenario.intervals import find_passes, remove_windows, select_rows
 from lighttime.scenario.run_config import RunConfig
-from lighttime.scenario.changed_input import load_current_input
 
 _NODE_BATCH_SIZE: Final = 64  # Polars starts a thread for each file of a query
 _MAX_STEP_COUNT: Final = 32  # in which the submissions of one ACCEPT record fill the storage

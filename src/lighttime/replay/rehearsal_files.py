@@ -8,12 +8,12 @@ from msgspec import structs
 
 from lighttime.emulator.divergence import find_load_limit
 from lighttime.plan.errors import InputError
+from lighttime.plan.model import Flow
+from lighttime.scenario.changed_input import load_current_input
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.rebuild import rebuild_scenario
-from lighttime.scenario.changed_input import load_current_input
 from lighttime.scenario.resolve import build_run_config
-from lighttime.plan.model import Flow
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.timeline import Timeline
 from lighttime.scenario.writer import format_scenario, write_files
@@ -51,4 +51,6 @@ def write_rehearsal(
     if limit == run_config.plan.end:
         return []
     time_text = describe_plan_time(run_config.plan, max(0, limit))
-    return [f"the files cannot express this run exactly; their replay may differ from {time_text} on"]
+    return [
+        f"the files cannot express this run exactly; their replay may differ from {time_text} on"
+    ]

@@ -5,11 +5,11 @@ from pathlib import Path
 
 from lighttime.plan.errors import InputError
 from lighttime.scenario.branches import require_later_time
+from lighttime.scenario.changed_input import load_current_input
 from lighttime.scenario.formats.times import describe_plan_time, parse_plan_time
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.rebuild import rebuild_scenario
-from lighttime.scenario.changed_input import load_current_input
 
 
 def load_scenario_or_run(path: Path | str) -> Scenario:

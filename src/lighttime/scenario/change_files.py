@@ -19,7 +19,11 @@ from lighttime.plan.document import (
 )
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import UNSTATED, Plan
-from lighttime.plan.settings_file import apply_settings_table, describe_unused_patterns, load_settings
+from lighttime.plan.settings_file import (
+    apply_settings_table,
+    describe_unused_patterns,
+    load_settings,
+)
 from lighttime.plan.units import format_count, format_duration
 from lighttime.scenario.branches import (
     branch_scenario,

@@ -31,7 +31,9 @@ def list_changes(commands: Iterable[Command]) -> tuple[str, ...]:
 def get_changed_input_directory(directory: Path, changes: Sequence[str]) -> Path:
     """`directory` is a run directory or a host's, and `changes` is from `list_changes`."""
     checksums = [path.read_bytes() for path in (directory / "input").glob(CHECKSUMS_NAME)]
-    return directory / CHANGED_INPUTS_PATH / f"{len(changes)}-{compute_digest((checksums, changes))}"
+    return (
+        directory / CHANGED_INPUTS_PATH / f"{len(changes)}-{compute_digest((checksums, changes))}"
+    )
 
 
 def find_changed_input(directory: Path, changes: Sequence[str]) -> RunConfig | None:
@@ -71,7 +73,9 @@ def load_changed_input(directory: Path, changes: Sequence[str]) -> RunConfig:
     """Return the input after `changes`. Unless it is saved, this builds and saves it."""
     if not changes:
         return load_run_config(directory / "input")
-    return find_changed_input(directory, changes) or InputBuilder(directory, changes).wait_for_input()
+    return (
+        find_changed_input(directory, changes) or InputBuilder(directory, changes).wait_for_input()
+    )
 
 
 def load_current_input(directory: Path) -> RunConfig:

@@ -88,7 +88,7 @@ class LiveChangeFile:
 
 @contextmanager
 def open_change_file(source: Path | str | Mapping[str, Any]) -> Iterator[LiveChangeFile]:
-    """`source` is a TOML file, or its keys. Paths in those are relative to the working directory."""
+    """`source` is a TOML file, or its keys, whose paths are relative to the working directory."""
     with open_table_files() as files:
         if isinstance(source, Path | str):
             yield LiveChangeFile(read_toml(Path(source)), Path(source).parent, files)

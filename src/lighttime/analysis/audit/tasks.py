@@ -36,9 +36,9 @@ from lighttime.plan.file_system import replace_file
 from lighttime.plan.garbage_collection import reduce_garbage_collection
 from lighttime.plan.memory import release_free_memory
 from lighttime.plan.model import IntArray
-from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.changed_input import list_changes, load_changed_input
 from lighttime.scenario.commands import read_commands
+from lighttime.scenario.run_config import RunConfig
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
 

@@ -26,7 +26,9 @@ def list_command_marks(run: FinishedRun) -> list[CommandMark]:
     """Return the marks by plan time."""
     commands = read_commands(run.directory)
     marks = [
-        CommandMark(item.time, f"{item.kind} {item.speed:g}" if item.speed else item.kind, item.unix_time)
+        CommandMark(
+            item.time, f"{item.kind} {item.speed:g}" if item.speed else item.kind, item.unix_time
+        )
         for item in commands
         if item.kind != "apply"
     ]

@@ -16,9 +16,9 @@ from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.replay.meter import select_records, stack_rows
 from lighttime.replay.simulation import ReplayLimits, stream_replay
+from lighttime.scenario.changed_input import load_current_input
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
-from lighttime.scenario.changed_input import load_current_input
 
 PILOT_BURST_COUNT: Final = 30_000
 

@@ -12,6 +12,7 @@ from typing import Final
 import numpy as np
 import polars as pl
 
+from lighttime.analysis.change_text import describe_change
 from lighttime.analysis.formatting import format_time
 from lighttime.cluster.manifest import RunError
 from lighttime.plan.constants import SECOND
@@ -53,7 +54,6 @@ from lighttime.tuner.whatif.result import (
     WhatIfResult,
     WhatIfSummary,
 )
-from lighttime.analysis.change_text import describe_change
 
 MAX_DELIVERY_COUNT: Final = 10**9  # products times samples in memory at once; each takes 9 B
 _DIFFERENCE_FIELDS: Final = ("cost", "missed_count", "mean_latency_s")

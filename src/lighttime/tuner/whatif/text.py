@@ -2,13 +2,10 @@
 
 from typing import Final
 
-from lighttime.analysis.formatting import format_percent, format_seconds, format_time, join_names
+from lighttime.analysis.formatting import format_percent, format_seconds, join_names
 from lighttime.analysis.text_table import NO_VALUE, TextTable, escape_controls
 from lighttime.plan.units import describe_size, format_count
 from lighttime.replay.paired import Difference
-from lighttime.scenario.change_types import Change
-from lighttime.scenario.model import Scenario
-from lighttime.scenario.schema import CancellationTable, FaultTable
 from lighttime.tuner.whatif.result import OptionResult, WhatIfSummary
 
 _MAX_LISTED_COUNT: Final = 6
