@@ -60,7 +60,9 @@ class NodeChangeFollower:
         self._limit_safe_time()
         branch_count = len(context.run_config.list_branches()) + len(changes)
         if len(sync.node.timeline.run_config.list_branches()) < branch_count:
-            sync.node.load_timeline(Timeline(load_changed_input(context.host_directory, changes)))
+            directory = context.host_directory
+            run_config = find_changed_input(directory, changes, is_verified=True)
+            sync.node.load_timeline(Timeline(run_config or load_changed_input(directory, changes)))
         self._granted_count = len(changes)
         self.load_limit = self.change_time = NEVER
 

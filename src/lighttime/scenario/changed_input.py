@@ -36,10 +36,10 @@ def get_changed_input_directory(directory: Path, changes: Sequence[str]) -> Path
     )
 
 
-def find_changed_input(directory: Path, changes: Sequence[str]) -> RunConfig | None:
+def find_changed_input(directory: Path, changes: Sequence[str], *, is_verified: bool = False) -> RunConfig | None:
     """Return the input after at least one change, if it is saved and intact."""
     try:
-        return load_run_config(get_changed_input_directory(directory, changes))
+        return load_run_config(get_changed_input_directory(directory, changes), is_verified=is_verified)
     except InputError:
         return None
 

@@ -171,7 +171,8 @@ def split_flows(flows: Sequence[Flow], rules: Sequence[ProductTable], time: int)
     Each of `flows` keeps its index, and its sequence numbers before `time`. The submissions with
     another priority form further flows of the same class.
     """
-    kept_parts, moved_parts, used_names = [], [], {flow.name for flow in flows}
+    kept_parts, moved_parts = list[FlowPart](), list[FlowPart]()
+    used_names = {flow.name for flow in flows}
     for index, flow in enumerate(flows):
         for priority, (part, rows) in _split_flow(flow, rules, time).items():
             if priority == flow.priority:

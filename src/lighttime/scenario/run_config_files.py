@@ -164,15 +164,18 @@ def save_run_config(run_config: RunConfig, directory: Path) -> None:
         temporary_path.write_bytes(encoded)
 
 
-def load_run_config(directory: Path) -> RunConfig:
-    """Load a saved `RunConfig`. Its arrays are read-only mappings, shared between processes."""
+def load_run_config(directory: Path, *, is_verified: bool = False) -> RunConfig:
+    """Load a saved `RunConfig`. Its arrays are read-only mappings, shared between processes.
+
+    With `is_verified`, another process has just compared the checksums.
+    """
     try:
-        return _map_run_config(directory)
+        return _map_run_config(directory, is_verified)
     except (OSError, ValueError, EOFError, msgspec.DecodeError) as error:
         raise InputError(f"{directory}: cannot load the run's input: {error}") from error
 
 
-def _map_run_config(directory: Path) -> RunConfig:
+def _map_run_config(directory: Path, is_verified: bool) -> RunConfig:
     def verify_file(name: str) -> Path:
         if checksums is not None and checksums.get(name) != _compute_checksum(directory / name):
             raise ValueError(
@@ -199,7 +202,8 @@ def _map_run_config(directory: Path) -> RunConfig:
         raise ValueError(f"format_version is {version}, expected 1 to {FORMAT_VERSION}")
     checksums: dict[str, str] | None = None
     checksums_path = directory / CHECKSUMS_NAME
-    if version >= _FIRST_CHECKSUM_VERSION or checksums_path.exists():  # `version` may be damaged
+    # `version` may be damaged.
+    if not is_verified and (version >= _FIRST_CHECKSUM_VERSION or checksums_path.exists()):
         checksums = msgspec.json.decode(checksums_path.read_bytes(), type=dict[str, str])
     verify_file(_MANIFEST_NAME)
     if version < FORMAT_VERSION:
