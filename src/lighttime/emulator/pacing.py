@@ -127,3 +127,9 @@ class Pacer:
         due_time = self.pace.compute_elapsed_time(min(event_time, self._refresh_time))
         due_time = min(due_time, self._elapsed_time + self._wall_period)
         return max(0, due_time + self.origin - time.monotonic_ns()) / 1e9
+
+
+def bound_admission_delay(speed: float, node_count: int) -> int:
+    """Return the plan time by which an admission time can exceed the clock."""
+    wall_period = max(MIN_ADMISSION_PERIOD, node_count * ADMISSION_PERIOD_PER_NODE)
+    return int(2 * wall_period * speed) + PAUSE_ADMISSION_TIME

@@ -4,9 +4,10 @@ import contextlib
 import random
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from itertools import count
 from pathlib import Path
-from typing import Final
+from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
 
@@ -29,7 +30,9 @@ from lighttime.scenario.pace import Pace
 
 RETRY_TIMEOUT_S: Final = 20.0  # for a clock that is starting, and for competing proposers
 _MAX_BACKOFF_S: Final = 0.3
-_INITIAL_APPLY_MARGIN: Final = 2 * HOLD_LEAD_TIME
+# A change is prepared for the time that the clock reaches after this many wall nanoseconds.
+_MIN_CHANGE_MARGIN: Final = 2 * HOLD_LEAD_TIME
+_MIN_ATTEMPT_COUNT: Final = 3  # even if each prepares a change for longer than the timeout
 
 # Takes the log, its clock and the current elapsed time, and raises InputError to refuse. It runs
 # before any clock is held, so it may be slow.
@@ -73,7 +76,7 @@ class _Submission:
     def submit_command(self) -> Command:
         """Return the command once it is durable and the clock obeys it."""
         deadline = time.monotonic() + RETRY_TIMEOUT_S
-        while True:
+        for attempt_count in count(1):
             try:
                 commands = self._attempt_append()
             except InputError as error:
@@ -87,14 +90,15 @@ class _Submission:
                 )
                 time.sleep(max(0, delay) / SECOND)
                 return command
-            if time.monotonic() > deadline and self._undecided_version is None:
-                raise InputError(self._delay_cause)
-            if time.monotonic() > deadline:
-                raise RunError(
-                    "the command is undecided, and may still take effect; `lighttime status` "
-                    f"shows the result once the hosts answer. The cause: {self._delay_cause}"
-                )
+            if time.monotonic() > deadline and attempt_count >= _MIN_ATTEMPT_COUNT:
+                break
             time.sleep(random.uniform(0, _MAX_BACKOFF_S))
+        if self._undecided_version is None:
+            raise InputError(self._delay_cause)
+        raise RunError(
+            "the command is undecided, and may still take effect; `lighttime status` shows the "
+            f"result once the hosts answer. The cause: {self._delay_cause}"
+        )
 
     def _find_command(self, commands: tuple[Command, ...]) -> Command | None:
         return next((command for command in commands if command.id == self._id), None)
@@ -148,13 +152,10 @@ class _Submission:
 
 def _submit_command(run_directory: Path, prepare_command: _CommandPreparer) -> Command:
     with open_run(run_directory, None) as (directory, manifest):
-        try:
-            _check_manifest(manifest)
-            register_type = VoterRegister if manifest.layout.hosts else FileRegister
-            with contextlib.closing(register_type(directory, manifest)) as register:
-                return _Submission(register, manifest, prepare_command).submit_command()
-        except InputError as error:
-            raise InputError(*(f"{run_directory}: {text}" for text in error.problems)) from error
+        _check_manifest(manifest)
+        register_type = VoterRegister if manifest.layout.hosts else FileRegister
+        with contextlib.closing(register_type(directory, manifest)) as register:
+            return _Submission(register, manifest, prepare_command).submit_command()
 
 
 def pause_run(run_directory: Path | str) -> Command:
@@ -194,3 +195,30 @@ def set_run_speed(run_directory: Path | str, speed: float | str) -> Command:
         )
     command = Command("speed", 0, speed=value)
     return _submit_command(Path(run_directory), lambda *_: command)
+
+
+class ChangeResult(NamedTuple):
+    command: Command
+    warnings: list[str]
+
+
+def change_run(
+    run_directory: Path | str, changes: Path | str | Mapping[str, Any], *, at: str | None = None
+) -> ChangeResult:
+    """Do what `lighttime control RUN apply` does. `changes` is a file, or a mapping of its keys."""
+    from lighttime.emulator.live_changes import build_apply_command  # imports the planner
+
+    margin, warnings = _MIN_CHANGE_MARGIN, []
+
+    def prepare_command(commands: tuple[Command, ...], pace: Pace, elapsed_time: int) -> Command:
+        nonlocal margin
+        start_time = time.monotonic_ns()
+        reached_time = pace.compute_plan_time(elapsed_time + margin)
+        speed = max(segment.speed for segment in pace.segments)
+        command, warnings[:] = build_apply_command(
+            Path(run_directory), commands, changes, reached_time, speed, at
+        )
+        margin += 2 * (time.monotonic_ns() - start_time)  # in case the clock has passed its limit
+        return command
+
+    return ChangeResult(_submit_command(Path(run_directory), prepare_command), warnings)

@@ -22,6 +22,7 @@ from lighttime.emulator.sync.scheduler import UNREPORTED_COUNT, DispatchState
 from lighttime.emulator.sync.table import GENERATION, HAS_INPUT, IS_CLOSING
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import IntArray
+from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER, HEADER_SIZE
 from lighttime.transport.local_sockets import LocalReceiver
@@ -156,6 +157,9 @@ class HostExchange(MeshHandler):
             record = self._start_round()
         self._send_batches(mesh, record)
         return bool(record)
+
+    def load_contacts(self, run_config: RunConfig, change_time: int) -> None:
+        self._rounds.load_contacts(run_config, change_time)
 
     def has_delivered_frames(self) -> bool:
         """Return whether all received frames are in the sockets of the nodes."""
