@@ -12,6 +12,9 @@ from pathlib import Path
 from lighttime.cluster.launch.status import get_run_status
 from lighttime.ledger.reader import read_columns
 from lighttime.plan.units import parse_size
+from lighttime.scenario.changed_input import load_current_input
+from lighttime.scenario.commands import read_commands
+from verification.history_check.command_checker import count_commands, find_command_violations
 from tests.support.cluster import read_summary
 from verification.history_check.checker import HistoryChecker, Violation
 from verification.history_check.faults import FaultInjector
@@ -47,6 +50,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     add_option("--one-node-host", action="store_true", help="the other daemons have only mirrors")
     add_option("--no-mirror", action="store_true", help="stores have witnesses, and no mirrors")
     add_option("--damage", action="store_true", help="damage payloads instead of replacing disks")
+    add_option("--commands", action="store_true", help="operators pause and change the run")
     add_option("--duration", type=float, default=300, help="wall seconds of load with --hosts")
     add_option("--detach", action="store_true", help="with --hosts, kill the launcher at the start")
     add_option("--no-drain", action="store_true", help="stop under load, and extract the rest")
@@ -116,6 +120,7 @@ def run_check(options: argparse.Namespace) -> dict:
         violations = []
         try:
             _apply_load(system, injector, options)
+            system.stop_operators()
             if options.no_drain:
                 system.wait_until_running()
             else:
@@ -140,7 +145,11 @@ def run_check(options: argparse.Namespace) -> dict:
             reordered_ids = find_reordered_bundles(system.run_config, read_ledger)
             print(f"{len(reordered_ids):,} bundles were passed after a restart", flush=True)
             violations += checker.find_priority_violations(reordered_ids)
-        violations += checker.find_violations(ArrivalBound(system.run_config).find_earliest_arrival)
+        commands = read_commands(system.run_directory)
+        violations += find_command_violations(history, commands, options.speed)
+        run_config = load_current_input(system.run_directory) if commands else system.run_config
+        violations += checker.find_violations(ArrivalBound(run_config).find_earliest_arrival)
+        del run_config  # it may map files of a disk that is about to be unmounted
         violations += [Violation("no-exception", text) for text in system.testbed.take_exceptions()]
         refusals = RefusalChecker(system.run_config, read_ledger, system.list_full_intervals)
         if _is_verdict_expected(system, exit_status, outcomes, has_damage=options.damage):
@@ -154,6 +163,7 @@ def run_check(options: argparse.Namespace) -> dict:
         "faults": injector.counts,
         "outcomes": outcomes,
         "refusals": refusals.cause_counts,
+        "commands": count_commands(history),
         "outages": injector.host_faults.outages,
         "violations": violations,
     }
@@ -169,7 +179,7 @@ def main() -> int:
     if outages := result["outages"]:
         seconds = statistics.median(outages), max(outages)
         print("served after the timeout: median {:.1f} s, at most {:.1f} s".format(*seconds))
-    for section in ("faults", "outcomes", "refusals"):
+    for section in ("faults", "outcomes", "refusals", *["commands"] * options.commands):
         counts = ", ".join(f"{name} {count:,}" for name, count in sorted(result[section].items()))
         print(f"{section}: {counts}")
     violation_counts = Counter()

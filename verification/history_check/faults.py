@@ -86,6 +86,7 @@ class FaultInjector:
         if system.daemons:
             supervised.append(("mirror", lambda: self._choose_state().mirror_lock.get_holder()))
             services.append(("daemon", system.daemons))
+        services += [("operator", [*system.operators.values()])] * len(system.operators)
         if self._options.damage:
             faults += [("damaged payload", self._damage_payloads)] * 4
         elif not self._options.full_relay:

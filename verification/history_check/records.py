@@ -5,6 +5,8 @@ from pathlib import Path
 
 import msgspec
 
+from lighttime.scenario.commands import Command
+
 
 class _Event(msgspec.Struct, frozen=True, tag=True):
     pass
@@ -137,6 +139,24 @@ class Transferred(_Event):
     digest: str
 
 
+class Commanding(_Event):
+    """An operator is about to give a command."""
+
+    kind: str
+    unix_time: float
+    wall_time: float
+
+
+class Commanded(_Event):
+    command: Command
+    wall_time: float
+
+
+class CommandFailed(_Event):
+    is_refused: bool  # otherwise it may take effect
+    error: str
+
+
 Event = (
     Attempted
     | Accepted
@@ -155,6 +175,9 @@ Event = (
     | ExtractedReport
     | SessionOpened
     | Transferred
+    | Commanding
+    | Commanded
+    | CommandFailed
 )
 # The events of each client, by its role and endpoint.
 History = dict[tuple[str, str], list[Event]]

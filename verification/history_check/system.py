@@ -27,6 +27,7 @@ from verification.history_check import records
 from verification.history_check.clients import ClientConfig
 from verification.history_check.disks import Interval, monitor_disk, mount_disk
 from verification.history_check.network import Network
+from verification.history_check.operators import Operator, OperatorConfig
 from verification.history_check.service import Service
 from verification.history_check.watchdog import BLOCKED_TIMEOUT_S, Watchdog, describe_process
 from verification.history_check.workload import (
@@ -43,6 +44,7 @@ LISTENER_PORTS = range(10_000, 28_000)
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 EXTERNAL_RATE_FACTOR = 0.2  # a TCPCL session receives one bundle at a time
 RECOVERY_TIMEOUT_S = 60.0  # for a node to serve again, beyond the time for which its disk is full
+OPERATOR_COUNT = 2  # so that commands compete
 STACK_DUMP_TIMEOUT_S = 2.0
 OPERATOR_TIMEOUT_S = 3600  # the `failover_timeout` without --failover, so that only `resume` acts
 # How long a node may take to notice free space. A mirror polls its disk, and may be paused for 6 s.
@@ -77,6 +79,7 @@ class System(contextlib.ExitStack):
         self.daemons: list[Service] = []
         self.daemon_directories: list[Path] = []
         self.clients: dict[ClientConfig, Service] = {}
+        self.operators: dict[OperatorConfig, Service] = {}
         self._watchdogs: dict[ClientConfig, Watchdog] = {}
         self._full_intervals: list[list[Interval]] = []  # by disk
         self._ports: list[int] = []  # by daemon
@@ -118,6 +121,11 @@ class System(contextlib.ExitStack):
         for route in routes:
             self._start_clients(route)
         wait_until(self._have_submitters_started, "every submitter has made an attempt")
+        for index in range(OPERATOR_COUNT if options.commands else 0):
+            path = self._directory / "history" / f"operator-{index}"
+            config = OperatorConfig(str(self.run_directory), str(path), options.speed)
+            arguments = (OperatorConfig.__module__, msgspec.json.encode(config).decode())
+            self.operators[config] = self._start_service(path.name, *arguments)
 
     def _have_submitters_started(self) -> bool:
         self.supervise_processes()
@@ -130,7 +138,7 @@ class System(contextlib.ExitStack):
                 assert self.launcher.process.poll() is None, self.launcher.log_path.read_text()
                 return False
             self.supervise_processes()
-            return get_run_status(self.run_directory).state == "running"
+            return get_run_status(self.run_directory).state in ("running", "paused")
 
         wait_until(is_running, "all nodes are running")
         self._layouts.append((time.monotonic(), read_manifest(self.run_directory).layout))
@@ -187,6 +195,16 @@ class System(contextlib.ExitStack):
         self.stop_path.touch()
         submitters = [client for config, client in self.clients.items() if config.role == "submit"]
         return all(submitter.process.poll() == 0 for submitter in submitters)
+
+    def stop_operators(self) -> None:
+        """Kill them, and end a pause. Changing the speed decides any command that they left."""
+        for operator in self.operators.values():
+            operator.kill_process()
+        if self.operators:
+            self.wait_until_running()
+            path = self._directory / "history" / "operator-last"
+            config = OperatorConfig(str(self.run_directory), str(path), self._options.speed)
+            Operator(config).restore_pace()
 
     def abort_clients(self) -> None:
         """Print each client's state, and make it write its stack to its log."""
@@ -259,6 +277,8 @@ class System(contextlib.ExitStack):
                 ]
             elif path.exists():
                 history[config.role, config.endpoint] = records.read_events(path)
+        for path in (self._directory / "history").glob("operator-*"):
+            history["operator", path.name] = records.read_events(path)
         return history
 
     def _create_disk(self, index: int) -> Path:

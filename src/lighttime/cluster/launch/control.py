@@ -69,6 +69,7 @@ class _Submission:
         self._register, self._prepare_command = register, prepare_command
         self._speed, self._plan_end = _check_manifest(manifest), manifest.plan_end
         self._id = secrets.token_hex(8)
+        self._unix_time = time.time()
         self._undecided_version: object = None  # of the log on which the voters may yet choose it
         self._origin = 0  # `time.monotonic_ns()` at elapsed time 0
         self._delay_cause = ""
@@ -140,7 +141,7 @@ class _Submission:
                 time=prepared.time if is_change else plan_time,
                 elapsed_time=hold_time,
                 id=self._id,
-                unix_time=time.time(),
+                unix_time=self._unix_time,
             )
 
         commands = self._register.append_command(build_command)
@@ -208,7 +209,8 @@ def change_run(
     """Do what `lighttime control RUN apply` does. `changes` is a file, or a mapping of its keys."""
     from lighttime.emulator.live_changes import build_apply_command  # imports the planner
 
-    margin, warnings = _MIN_CHANGE_MARGIN, []
+    margin = _MIN_CHANGE_MARGIN
+    warnings: list[str] = []
 
     def prepare_command(commands: tuple[Command, ...], pace: Pace, elapsed_time: int) -> Command:
         nonlocal margin
