@@ -78,7 +78,7 @@ class FragmentSizer:
     """The plan's own rule knows neither the time, the lifetime nor the link policies."""
 
     def __init__(self, run_config: RunConfig, node: int) -> None:
-        self._run_config = run_config
+        self.run_config = run_config
         self._revisions = run_config.list_revisions(node)
         self._routing: tuple[PlanRevision, RouteSearch, PolicyRestrictions] | None = None
         # For `_routing`, by the arguments of the search: when the first pass ends, and the passes.
@@ -123,7 +123,7 @@ class FragmentSizer:
         It is doubled, unless only the smallest size that they can store has a route after
         `ready_times`, the passes that are too few for the submission.
         """
-        capacity = get_endpoint_capacity(self._run_config.plan, header.source, header.destination)
+        capacity = get_endpoint_capacity(self.run_config.plan, header.source, header.destination)
         max_count = max(1, (capacity - header.total_length) // BUNDLE_STORAGE_OVERHEAD)
         min_size = -(-header.total_length // max_count)
         if size >= min_size:
@@ -221,10 +221,10 @@ class FragmentSizer:
     def _load_routing(self, now: int) -> tuple[PlanRevision, RouteSearch, PolicyRestrictions]:
         revision = [known for known in self._revisions if known.time <= now][-1]
         if self._routing is None or self._routing[0] is not revision:
-            migrate_routing_tables(self._run_config.plan, revision.routing_tables)
-            delay = self._run_config.settings.processing_delay
+            migrate_routing_tables(self.run_config.plan, revision.routing_tables)
+            delay = self.run_config.settings.processing_delay
             search = RouteSearch(revision.routing_tables, delay)
-            self._routing = revision, search, PolicyRestrictions(self._run_config.plan, search)
+            self._routing = revision, search, PolicyRestrictions(self.run_config.plan, search)
             self._small_passes.clear()
         return self._routing
 

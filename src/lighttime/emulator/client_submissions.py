@@ -335,6 +335,8 @@ class ClientSubmissions:
         size = node.agent.admission.choose_fragment_size(header)
         budget = node.agent.custodian.budget
         stored_size = budget.get_stored_size() - budget.get_usage(LOCAL_CLASS)
+        if (run_config := node.timeline.run_config) is not self._fragment_sizer.run_config:
+            self._plan, self._fragment_sizer = run_config.plan, FragmentSizer(run_config, source)
         size = self._fragment_sizer.limit_fragment_size(header, size, node.now, stored_size)
         return fragment_header(
             header, limit_to_relays(self._plan, source, offer.destination, offer.size, size)

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from time import monotonic, monotonic_ns
 from typing import Final
 
+from lighttime.emulator.change_followers import NodeChangeFollower
 from lighttime.emulator.command_reader import CommandReader
 from lighttime.emulator.context import (
     PHASE_FINISHED,
@@ -46,6 +47,8 @@ class NodeLoop:
         self._plan_end: int = run_config.plan.end
         self._pacer = Pacer(run_config.speed, context.node, len(run_config.plan.nodes))
         self._pacer.load_log(self._commands.log)
+        self._changes = NodeChangeFollower(context, sync)
+        self._changes.read_commands(self._commands.log.commands)
         self._earliest_send_time = 0
         self._held_messages: deque[tuple[int, OutboundMessage]] = deque()  # with their tickets
         self._held_size = 0
@@ -68,6 +71,7 @@ class NodeLoop:
         """After a recovery from the store, send nothing that a neighbor could no longer accept."""
         sync = self._sync
         node = self.node
+        self._changes.load_changes()  # before the first grant, which it would revoke
         while not self._status.row[STATUS_STOP]:
             sync.read_input()
             if sync.clock.safe_time:
@@ -143,6 +147,7 @@ class NodeLoop:
         safe_time = clock.safe_time
         self._sync.read_input()
         self._update_wall_time()
+        self._changes.load_changes()
         if clock.safe_time > safe_time:
             self._refresh_time = self._pacer.admission_time
 
@@ -151,11 +156,8 @@ class NodeLoop:
         sample_time = monotonic_ns()  # if the log has no hold yet, its writer samples a later time
         if self._commands.refresh_log():
             self._pacer.load_log(self._commands.log)
-            self._load_commands()
+            self._changes.read_commands(self._commands.log.commands)
         self._pacer.update_wall_time(sample_time)
-
-    def _load_commands(self) -> None:
-        """Obey the command log, before the node runs another event."""
 
     def _find_client_time(self) -> int:
         self._update_wall_time()
@@ -241,7 +243,9 @@ class NodeLoop:
         is_before_pause = self._pacer.is_paused and safe_time <= self._pacer.wall_time
         if is_before_pause or safe_time < admission_time != self._refresh_time:
             wake_time = safe_time  # so that the clock of an idle node can follow the wall clock
-        sync.report_times(bound, wake_time if safe_time <= self._plan_end else NEVER)
+        if safe_time > self._plan_end or wake_time > self._changes.load_limit:
+            wake_time = NEVER
+        sync.report_times(min(bound, self._changes.change_time), wake_time)
 
     def _wait_for_progress(self) -> None:
         sync = self._sync
