@@ -46,7 +46,13 @@ def test_the_log_must_match_the_answers(commands, last_result, expected):
 
 @pytest.mark.parametrize(
     ("expiry_time", "wall_time", "expected"),
-    [(110, 2.5, set()), (110, 1.6, {"pace"}), (120, 4, set()), (121, 8, {"pace"}), (121, 9.6, set())],
+    [
+        (110, 2.5, set()),
+        (110, 1.6, {"pace"}),
+        (120, 4, set()),
+        (121, 8, {"pace"}),
+        (121, 9.6, set()),
+    ],
 )
 def test_no_client_may_be_ahead_of_the_commands(expiry_time, wall_time, expected):
     assert list_broken_promises(LOG, None, expiry_time, wall_time) == expected

@@ -14,9 +14,9 @@ from lighttime.ledger.reader import read_columns
 from lighttime.plan.units import parse_size
 from lighttime.scenario.changed_input import load_current_input
 from lighttime.scenario.commands import read_commands
-from verification.history_check.command_checker import count_commands, find_command_violations
 from tests.support.cluster import read_summary
 from verification.history_check.checker import HistoryChecker, Violation
+from verification.history_check.command_checker import count_commands, find_command_violations
 from verification.history_check.faults import FaultInjector
 from verification.history_check.light_time import ArrivalBound
 from verification.history_check.network import enter_private_network

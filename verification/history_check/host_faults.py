@@ -246,7 +246,11 @@ class HostFaults:
         def read_final_state() -> str | None:
             state = get_run_status(system.run_directory).state
             has_exited = system.launcher.process.poll() is not None
-            return state if state in ("running", "paused") or (state == "failed" and has_exited) else None
+            return (
+                state
+                if state in ("running", "paused") or (state == "failed" and has_exited)
+                else None
+            )
 
         if wait_until(read_final_state, "the run on the old disk fails") != "failed":
             self.violations.append(Violation("witness", f"host {index} ran on its old disk"))

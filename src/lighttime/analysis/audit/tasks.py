@@ -194,7 +194,7 @@ class TaskRunner:
         self._input_lock = threading.Lock()
         self._open_stage = cache(open_stage)
         self._suspended_tasks: dict[str, _SuspendedTask] = {}  # by `repr` of the task
-        self._changes: tuple[str, ...] = ()  # of the input with which those have begun
+        self._changes: tuple[Command, ...] = ()  # of the input with which those have begun
 
     def run_task(self, task: Task) -> None:
         if isinstance(task, AuditPartitions):
