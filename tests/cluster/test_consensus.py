@@ -7,12 +7,15 @@ from lighttime.cluster.consensus.proposer import (
     Role,
     agree_on_start,
     confirm_epoch,
+    end_holds,
+    propose_command,
     propose_record,
     survey_voters,
 )
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Accept, Restore, Vote, VoterState, apply_request
 from lighttime.cluster.placement.layout import DirectoryIdentity, HostEntry, Layout
+from lighttime.scenario.commands import Command
 
 DIRECTORY = DirectoryIdentity("d")
 DIRECTORY_NAME = DIRECTORY.get_voter_name()
@@ -146,3 +149,51 @@ def test_next_epoch_learns_of_a_concurrent_start_of_the_clock():
     assert network.run_procedure(agree_on_start(network.survey_voters("ab"), network.record, 1))
     assert network.run_procedure(propose_record(survey, make_record("c", 1, "y"), 2)) is None
     assert network.survey_voters("bc").record.has_started
+
+
+def start_network(hold_time):
+    """Host a has the only node, and answers a hold with `hold_time`."""
+    network = Network("abc")
+    network.run_procedure(agree_on_start(network.survey_voters("abc"), network.record, 1))
+    network.votes["a"] = replace(network.votes["a"], hold_time=hold_time)
+    return network
+
+
+def propose_pause(network, names):
+    return propose_command(network.survey_voters(names), lambda time: Command("pause", time), 2)
+
+
+@pytest.mark.parametrize(
+    ("names", "hold_time", "expected"),
+    [("ab", 7, (Command("pause", 7),)), ("bc", 7, ()), ("abc", None, ())],
+)
+def test_a_command_needs_the_hold_of_every_host_with_nodes(names, hold_time, expected):
+    network = start_network(hold_time)
+    assert network.run_procedure(propose_pause(network, names)).list_commands() == expected
+    assert not any(vote.state.is_held for vote in network.votes.values())
+
+
+@pytest.mark.parametrize(("acceptors", "command_count"), [("", 0), ("b", 1)])
+def test_a_hold_lasts_until_the_command_of_a_dead_proposer_is_decided(acceptors, command_count):
+    network = start_network(7)
+    procedure = propose_pause(network, "abc")
+    accepts = procedure.send(network.deliver_requests(next(procedure)))
+    network.deliver_requests({name: accepts[name] for name in acceptors})
+    network.restart_voter("a")
+    network.run_procedure(confirm_epoch(network.survey_voters("abc"), network.record))
+    assert network.votes["a"].state.is_held
+
+    network.run_procedure(end_holds(network.survey_voters("ab"), network.record, 3))
+    assert network.run_procedure(procedure, accepts) is None
+    state = network.survey_voters("abc").state
+    assert (len(state.record.commands), state.is_held) == (command_count, False)
+
+
+def test_a_clock_restarts_only_once_the_last_command_is_decided():
+    network = start_network(7)
+    network.deliver_requests(next(propose_pause(network, "bc")))
+    results = [
+        network.run_procedure(agree_on_start(network.survey_voters("abc"), network.record, 3))
+        for _ in range(2)
+    ]
+    assert results == [False, True]

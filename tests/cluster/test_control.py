@@ -43,8 +43,8 @@ def receive_names(receiver, count):
 
 def test_clients_submit_and_receive_during_a_pause_that_survives_kills(run):
     with Client(run.directory) as client:
-        client.submit("rover", "earth", b"1", name="delivered")
-        wait_until(lambda: run.get_status().delivered_bundles, "the first bundle has arrived")
+        arrival_time = client.submit("rover", "earth", b"1", name="delivered").creation_time + 60
+        wait_until(lambda: run.get_status().plan_time_s > arrival_time, "the bundle has arrived")
         assert "Paused at plan time" in run.testbed.run_command("control", "run", "pause")
         (pause,) = read_commands(run.directory)
         pause_time = time.monotonic()

@@ -179,8 +179,10 @@ def propose_command(
     return (yield from _choose_successor(survey, build_record, nonce, holds_clock=True))
 
 
-def end_holds(survey: Survey, nonce: int) -> Procedure[None]:
-    """Decide a command whose proposer may have died. It is chosen if any voter shows it."""
+def end_holds(survey: Survey, known: EpochRecord, nonce: int) -> Procedure[None]:
+    """Decide a command whose proposer may have died, in the epoch of `known`."""
+    if not survey.record.has_epoch_of(known.layout):
+        return
     if not survey.state.is_held:
         yield from announce_record(survey.votes, survey.record)
     elif survey.has_majority() and not survey.has_pending_epoch():  # a failover completes that
@@ -231,8 +233,11 @@ def agree_on_start(survey: Survey, known: EpochRecord, nonce: int) -> Procedure[
     """Return whether the clock may run in the epoch of `known`, all of whose replicas exist."""
     if not (yield from confirm_epoch(survey, known)):
         return False
+    if survey.state.is_held:  # an undecided command has a time of the lost clock
+        yield from end_holds(survey, known, nonce)
+        return False
     if survey.record.has_started:
-        return not survey.state.is_held  # an undecided command has a time of the lost clock
+        return True
     started = EpochRecord(survey.record.layout, has_started=True)
     chosen = yield from propose_record(survey, started, nonce)
     return chosen is not None and chosen.has_epoch_of(known.layout)

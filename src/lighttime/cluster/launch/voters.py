@@ -147,7 +147,9 @@ class Voters:
         return self.run_procedure(procedure)
 
     def end_holds(self) -> None:
-        self.run_procedure(proposer.end_holds(self.survey_voters(), secrets.randbits(63)))
+        self.run_procedure(
+            proposer.end_holds(self.survey_voters(), self.known, secrets.randbits(63))
+        )
 
     def read_commit_extents(
         self, host_nodes: Mapping[str, list[int] | None], min_epoch: int
