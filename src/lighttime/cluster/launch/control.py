@@ -24,11 +24,12 @@ from lighttime.cluster.local.command_log import HOLD_LEAD_TIME
 from lighttime.cluster.manifest import Manifest, open_run
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
-from lighttime.plan.units import describe_duration
+from lighttime.plan.units import describe_duration, describe_size
 from lighttime.scenario.commands import Command
 from lighttime.scenario.pace import Pace
 
 RETRY_TIMEOUT_S: Final = 20.0  # for a clock that is starting, and for competing proposers
+MAX_TOTAL_CHANGE_SIZE: Final = 4_000_000  # bytes; every vote carries all changes
 _MAX_BACKOFF_S: Final = 0.3
 # A change is prepared for the time that the clock reaches after this many wall nanoseconds.
 _MIN_CHANGE_MARGIN: Final = 2 * HOLD_LEAD_TIME
@@ -220,6 +221,10 @@ def change_run(
         command, warnings[:] = build_apply_command(
             Path(run_directory), commands, changes, reached_time, speed, at
         )
+        if sum(len(item.change.encode()) for item in (*commands, command)) > MAX_TOTAL_CHANGE_SIZE:
+            raise InputError(
+                f"the run's changes would exceed {describe_size(MAX_TOTAL_CHANGE_SIZE)}"
+            )
         margin += 2 * (time.monotonic_ns() - start_time)  # in case the clock has passed its limit
         return command
 
