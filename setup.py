@@ -40,6 +40,7 @@ COMPILED_PATTERNS = [
         for name in [
             "application",
             "block_layout",
+            "change_followers",
             "channel",
             "client_submissions",
             "client_upload",

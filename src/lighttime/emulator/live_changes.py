@@ -85,10 +85,11 @@ def _describe_early_effect(run_config: RunConfig, limit: int, reached_time: int)
     if limit == -1:
         return "the change would alter what the nodes have known since the start of the run"
     shortfall = round_up(reached_time - limit, SECOND)
+    time_text = describe_plan_time(run_config.plan, round_up(reached_time, SECOND))
     return (
-        f"this changes the past: by {describe_plan_time(run_config.plan, reached_time)}, when the "
-        "nodes can learn of it, the links have decided the bursts that it affects; make its times "
-        f"at least {format_duration(shortfall)} later, or omit them"
+        f"this changes the past: by {time_text}, when the nodes can learn of it, the links have "
+        "decided the bursts that it affects; make its times at least "
+        f"{format_duration(shortfall)} later, or omit them"
     )
 
 
