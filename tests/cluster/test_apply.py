@@ -142,15 +142,15 @@ def test_node_that_is_killed_before_at_and_after_a_change_obeys_it(testbed, name
     kill_node()
     wait_for_time(directory, command.time)
     kill_node()
-    crash = {"kind": "crash", "node": name, "at": 2000, "duration": 60}
+    crash = {"kind": "crash", "node": name, "at": 6000, "duration": 60}
     rule = {"flow": "*", "priority": "expedited"}
     lighttime.change_run(directory, {"faults": [crash], "products": [rule]})
     wait_for_time(directory, start)
     kill_node()
     summary = finish_run(directory, launcher)
     assert summary["bundles"]["delivered"] == replay_rehearsal(directory).bundles.delivered == 100
-    restarts = [item["time_s"] for item in summary["restarts"] if item["scripted"]]
-    assert restarts == [2060] and len(summary["restarts"]) > 1
+    restarts = [item["plan_time_s"] for item in summary["restarts"] if item["scripted"]]
+    assert restarts == [6060] and len(summary["restarts"]) > 1
 
 
 def test_change_of_a_pause_survives_a_failover_and_carries_a_client_bundle(testbed):
@@ -165,5 +165,6 @@ def test_change_of_a_pause_survives_a_failover_and_carries_a_client_bundle(testb
     lighttime.continue_run(directory)
     lighttime.set_run_speed(directory, 200)
     with Client(directory) as client, client.open_receiver("c") as receiver:
-        assert receiver.receive(timeout=60).payload == b"after the failover"
+        receiver.acknowledge(bundle := receiver.receive(timeout=60))
+    assert bundle.payload == b"after the failover"
     assert finish_run(directory, launcher)["bundles"]["delivered"] == 101
