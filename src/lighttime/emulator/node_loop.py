@@ -256,6 +256,8 @@ class NodeLoop:
             self._set_phase(PHASE_FINISHED)
         can_run = event_time < safe_time and self._held_size <= MAX_HELD_BYTES
         timeout = pacer.get_timeout(event_time if can_run and not sync.is_blocked() else NEVER)
+        if pacer.is_paused and self._status.row[STATUS_PLAN_TIME] < pacer.wall_time:
+            timeout = min(timeout, STATUS_PERIOD_SECONDS)
         if self._uncommitted_callbacks:
             timeout = 0.0
         sync.wait_for_input(int(min(IDLE_TIMEOUT_SECONDS, timeout) * SECOND))
