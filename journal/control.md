@@ -60,6 +60,6 @@ The history check with `--commands`, uncompiled, found no violation:
 |---|---|---|---|---|
 | One machine, with full disks and power losses | 109 | 48 | 82 | 11 |
 | Three daemons, with old and empty disks, and lost run directories | 88 | 107 | 144 | 1 |
-| Three daemons with failovers and partitions | 49 | 73 | 30 | 2 |
+| Three daemons with failovers and partitions | 50 | 73 | 30 | 2 |
 
 The replica model does not have commands; `tests/cluster/test_consensus.py` has their interleavings with a dead proposer and a restored voter.
