@@ -18,12 +18,13 @@ from lighttime.plan.priority_changes import PriorityChange
 from lighttime.replay.rehearsal_files import write_rehearsal
 from lighttime.scenario.branch_input import load_scenario_or_run
 from lighttime.scenario.changed_files import load_changed_scenario
-from lighttime.scenario.changed_input import CHANGED_INPUTS_PATH, load_current_input
+from lighttime.scenario.changed_input import CHANGED_INPUTS_PATH, ChangedInputs, load_current_input
 from lighttime.scenario.commands import Command, read_commands
 from lighttime.scenario.in_memory import apply_changes
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import Crash
+from lighttime.tuner.export.restrictions import restrict_scenario
 from tests.support.finished_runs import get_block
 from tests.support.random_changes import (
     KINDS,
@@ -165,6 +166,25 @@ def test_command_names_no_file_and_its_input_is_built_again(rehearsal, tmp_path)
     rebuilt = load_current_input(rehearsal.directory)
     assert 3000 * SECOND in rebuilt.actual.start
     assert find_limit(rehearsal.run_config, rebuilt) == rebuilt.plan.end
+
+
+def test_changed_input_shares_the_unchanged_objects_of_the_base(rehearsal):
+    command = rehearsal.apply_change({"products": [{"flow": "science", "priority": "bulk"}]})
+    inputs = ChangedInputs(rehearsal.directory)
+    base, changed = inputs.base, inputs.find_input([command.change])
+    assert changed.plan.nodes is base.plan.nodes
+    assert changed.scripted_changes[0].source.flows[0] is base.plan.flows[0]
+    assert changed.revisions[0].routing_tables is base.routing_tables
+    assert [flow.name for flow in changed.plan.flows] == ["science", "science (as bulk)"]
+
+
+def test_network_of_an_export_has_the_plan_and_forecast_after_all_changes(rehearsal):
+    rule = {"flow": "science", "priority": "bulk"}
+    rehearsal.apply_change({"cancel": [{"link": "a<->b", "end": 3000}], "products": [rule]})
+    scenario = restrict_scenario(load_scenario_or_run(rehearsal.directory), has_priorities=False)
+    run_config = build_run_config(scenario, payload_mode="virtual")
+    assert {flow.priority for flow in run_config.plan.flows} == {NORMAL}
+    assert audit_ledgers(run_config, run_in_process(run_config)).has_passed
 
 
 def test_drop_keeps_the_accepted_products(rehearsal):

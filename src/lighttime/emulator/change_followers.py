@@ -6,19 +6,14 @@ its host neither pass the change's load limit, nor promise a time after the chan
 
 from collections.abc import Sequence
 from pathlib import Path
+from subprocess import Popen
 
 from lighttime.emulator.command_reader import CommandReader
 from lighttime.emulator.context import NodeContext
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.sync.table import CHANGE_COUNT
 from lighttime.plan.constants import NEVER
-from lighttime.scenario.changed_input import (
-    InputBuilder,
-    find_changed_input,
-    list_changes,
-    load_changed_input,
-    select_apply_commands,
-)
+from lighttime.scenario.changed_input import ChangedInputs, list_changes, select_apply_commands
 from lighttime.scenario.commands import Command, read_commands
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.timeline import Timeline
@@ -27,7 +22,7 @@ from lighttime.scenario.timeline import Timeline
 def load_start_config(context: NodeContext) -> RunConfig:
     """Return the input with which a node recovers from its store."""
     changes = list_changes(read_commands(context.host_directory))
-    return load_changed_input(context.host_directory, changes) if changes else context.run_config
+    return ChangedInputs(context.host_directory, context.run_config).load_input(changes)
 
 
 class NodeChangeFollower:
@@ -60,9 +55,8 @@ class NodeChangeFollower:
         self._limit_safe_time()
         branch_count = len(context.run_config.list_branches()) + len(changes)
         if len(sync.node.timeline.run_config.list_branches()) < branch_count:
-            directory = context.host_directory
-            run_config = find_changed_input(directory, changes, is_verified=True)
-            sync.node.load_timeline(Timeline(run_config or load_changed_input(directory, changes)))
+            inputs = ChangedInputs(context.host_directory, context.run_config)
+            sync.node.load_timeline(Timeline(inputs.load_input(changes, is_verified=True)))
         self._granted_count = len(changes)
         self.load_limit = self.change_time = NEVER
 
@@ -76,13 +70,12 @@ class HostChangeFollower:
     """The coordinator's input. A host that lacks it builds it in the background."""
 
     def __init__(self, run_config: RunConfig, directory: Path, status: memoryview) -> None:
-        self._directory = directory
+        self._inputs = ChangedInputs(directory, run_config)
         self._commands = CommandReader(directory, status)
-        self._builder: InputBuilder | None = None
+        self._builder: Popen[bytes] | None = None
         self._target = select_apply_commands(self._commands.log.commands)  # of `_builder`
-        changes = list_changes(self._target)
-        self.run_config = load_changed_input(directory, changes) if changes else run_config
-        self.change_count = len(changes)
+        self.run_config = self._inputs.load_input(list_changes(self._target))
+        self.change_count = len(self._target)
 
     def poll_changes(self) -> int | None:
         """Update `run_config`, and return the time of its earliest new change, if it has any."""
@@ -92,14 +85,15 @@ class HostChangeFollower:
             self._target = select_apply_commands(self._commands.log.commands)
             if len(self._target) == self.change_count:
                 return None
-            run_config = find_changed_input(self._directory, list_changes(self._target))
+            run_config = self._inputs.find_input(list_changes(self._target))
             if run_config is None:
-                self._builder = InputBuilder(self._directory, list_changes(self._target))
+                self._builder = self._inputs.start_builder(list_changes(self._target))
                 return None
-        elif self._builder.process.poll() is None:
+        elif self._builder.poll() is None:
             return None
         else:
-            run_config, self._builder = self._builder.wait_for_input(), None
+            run_config = self._inputs.wait_for_builder(self._builder, list_changes(self._target))
+            self._builder = None
         time = min(command.time for command in self._target[self.change_count :])
         self.run_config, self.change_count = run_config, len(self._target)
         return time

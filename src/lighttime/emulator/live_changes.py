@@ -15,7 +15,7 @@ from lighttime.plan.units import describe_size, format_duration
 from lighttime.protocol.timers import round_up
 from lighttime.scenario.branches import insert_scripted_change
 from lighttime.scenario.change_types import Change
-from lighttime.scenario.changed_input import list_changes
+from lighttime.scenario.changed_input import ChangedInputs, list_changes
 from lighttime.scenario.commands import Command
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.live_change_file import LiveChangeFile, open_change_file
@@ -26,7 +26,6 @@ from lighttime.scenario.rehearsal import (
     change_run_config,
     decode_change,
     encode_change,
-    save_changed_input,
 )
 from lighttime.scenario.resolve import resolve_contacts, resolve_crashes
 from lighttime.scenario.run_config import RunConfig
@@ -108,7 +107,8 @@ def build_apply_command(
     as early as possible.
     """
     changes = list_changes(commands)
-    run_config = build_changed_input(run_directory, changes)
+    inputs = ChangedInputs(run_directory)
+    run_config = build_changed_input(inputs, changes)
     scenario, plan = rebuild_scenario(run_config), run_config.plan
     # A node has promised to send nothing before its admission time, unless an old event causes it.
     admission_delay = bound_admission_delay(speed, len(plan.nodes))
@@ -133,6 +133,6 @@ def build_apply_command(
     limit = find_load_limit(Timeline(run_config), Timeline(changed_config))
     if limit < reached_time:
         raise InputError(_describe_early_effect(run_config, limit, reached_time))
-    save_changed_input(run_directory, [*changes, text], changed_config)
+    inputs.save_input([*changes, text], lambda: changed_config)
     load_limit = min(limit, time - admission_delay - 1)
     return Command("apply", time, change=text, load_limit=load_limit), warnings

@@ -1,21 +1,28 @@
 """The input of a paced run after its `apply` commands, saved so that a host builds it once.
 
 It follows from the run's input and its commands, so a missing or damaged copy is built again.
+A copy omits the nodes, flows and first routing tables that the run's own input has, so that node
+processes continue to share them (journal/live-changes.md).
 """
 
+import fcntl
+import shutil
 import subprocess
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Final
 
 import msgspec
+from msgspec import structs
 
 from lighttime.plan.digest import compute_digest
 from lighttime.plan.errors import InputError
+from lighttime.plan.model import Flow, IntArray, Node
 from lighttime.scenario.commands import COMMAND_LOG_PATH, Command, read_commands
 from lighttime.scenario.run_config import RunConfig
-from lighttime.scenario.run_config_files import CHECKSUMS_NAME, load_run_config
+from lighttime.scenario.run_config_files import CHECKSUMS_NAME, load_run_config, save_run_config
 
 CHANGED_INPUTS_PATH: Final = COMMAND_LOG_PATH.with_name("inputs")
 
@@ -28,60 +35,116 @@ def list_changes(commands: Iterable[Command]) -> tuple[str, ...]:
     return tuple(command.change for command in select_apply_commands(commands))
 
 
-def get_changed_input_directory(directory: Path, changes: Sequence[str]) -> Path:
-    """`directory` is a run directory or a host's, and `changes` is from `list_changes`."""
-    checksums = [path.read_bytes() for path in (directory / "input").glob(CHECKSUMS_NAME)]
-    return (
-        directory / CHANGED_INPUTS_PATH / f"{len(changes)}-{compute_digest((checksums, changes))}"
+def _replace_shared_parts(
+    run_config: RunConfig,
+    nodes: list[Node],
+    first_tables: dict[str, IntArray],
+    convert_flows: Callable[[list[Flow]], list[Flow]],
+) -> RunConfig:
+    """The revisions of a branch's source lose their tables, which no node reads."""
+    branches = []
+    for branch in run_config.scripted_changes:
+        source = branch.source
+        revisions = [structs.replace(item, routing_tables={}) for item in source.revisions]
+        source = structs.replace(source, flows=convert_flows(source.flows), revisions=revisions)
+        branches.append(structs.replace(branch, source=source))
+    revisions = run_config.revisions
+    first_revisions = [structs.replace(item, routing_tables=first_tables) for item in revisions[:1]]
+    return replace(
+        run_config,
+        plan=replace(run_config.plan, nodes=nodes, flows=convert_flows(run_config.plan.flows)),
+        routing_tables={} if revisions else first_tables,
+        revisions=first_revisions + revisions[1:],
+        scripted_changes=tuple(branches),
     )
 
 
-def find_changed_input(
-    directory: Path, changes: Sequence[str], *, is_verified: bool = False
-) -> RunConfig | None:
-    """Return the input after at least one change, if it is saved and intact."""
-    try:
-        return load_run_config(
-            get_changed_input_directory(directory, changes), is_verified=is_verified
-        )
-    except InputError:
-        return None
+class ChangedInputs:
+    """`directory` is a run directory or a host's, and `base` is its input without changes.
 
+    The argument `changes` of the methods is a result of `list_changes`.
+    """
 
-class InputBuilder:
-    """Saves a changed input in another process, because planners start threads."""
+    def __init__(self, directory: Path, base: RunConfig | None = None) -> None:
+        self.directory = directory
+        self.base = base or load_run_config(directory / "input")
+        branches = self.base.list_branches()
+        # Every later forecast has flows of these names first, in this order.
+        self._first_flows = branches[0].source.flows if branches else self.base.plan.flows
 
-    def __init__(self, directory: Path, changes: Sequence[str]) -> None:
-        self._input_directory = get_changed_input_directory(directory, changes)
-        self.process = subprocess.Popen(
+    def _get_input_directory(self, changes: Sequence[str]) -> Path:
+        checksums = [path.read_bytes() for path in (self.directory / "input").glob(CHECKSUMS_NAME)]
+        name = f"{len(changes)}-{compute_digest((checksums, changes))}"
+        return self.directory / CHANGED_INPUTS_PATH / name
+
+    def _omit_flows(self, flows: list[Flow]) -> list[Flow]:
+        digests = set(map(compute_digest, self._first_flows))
+        changed_flows = [flow for flow in flows if compute_digest(flow) not in digests]
+        assert compute_digest(self._restore_flows(changed_flows)) == compute_digest(flows)
+        return changed_flows
+
+    def _restore_flows(self, changed_flows: list[Flow]) -> list[Flow]:
+        by_name = {flow.name: flow for flow in changed_flows}
+        return [by_name.pop(flow.name, flow) for flow in self._first_flows] + [*by_name.values()]
+
+    def find_input(self, changes: Sequence[str], *, is_verified: bool = False) -> RunConfig | None:
+        """Return the input after `changes`, if it is saved and intact."""
+        if not changes:
+            return self.base
+        try:
+            saved = load_run_config(self._get_input_directory(changes), is_verified=is_verified)
+        except InputError:
+            return None
+        base = self.base
+        tables = base.revisions[0].routing_tables if base.revisions else base.routing_tables
+        return _replace_shared_parts(saved, base.plan.nodes, tables, self._restore_flows)
+
+    def load_input(self, changes: Sequence[str], *, is_verified: bool = False) -> RunConfig:
+        """Return the input after `changes`. Unless it is saved, this builds and saves it."""
+        run_config = self.find_input(changes, is_verified=is_verified)
+        return run_config or self.wait_for_builder(self.start_builder(changes), changes)
+
+    def save_input(self, changes: Sequence[str], build_input: Callable[[], RunConfig]) -> None:
+        """Do nothing if a copy is intact. Those before the previous change are deleted."""
+        input_directory = self._get_input_directory(changes)
+        input_directory.parent.mkdir(parents=True, exist_ok=True)
+        with input_directory.with_name("lock").open("wb") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            if self.find_input(changes) is not None:
+                return
+            saved = _replace_shared_parts(build_input(), [], {}, self._omit_flows)
+            shutil.rmtree(input_directory, ignore_errors=True)  # processes may still map its files
+            save_run_config(saved, input_directory)
+            for path in input_directory.parent.glob("*-*"):
+                if int(path.name.partition("-")[0]) < len(changes) - 1:
+                    shutil.rmtree(path, ignore_errors=True)
+
+    def start_builder(self, changes: Sequence[str]) -> subprocess.Popen[bytes]:
+        """Save the input in another process, because planners start threads."""
+        builder = subprocess.Popen(
             [sys.executable, "-P", "-m", "lighttime.scenario.rehearsal"],
             stdin=subprocess.PIPE,
             stderr=subprocess.PIPE,
-            cwd=directory,
+            cwd=self.directory,
         )
-        assert self.process.stdin is not None
-        with self.process.stdin as pipe:
+        assert builder.stdin is not None
+        with builder.stdin as pipe:
             pipe.write(msgspec.json.encode(changes))
+        return builder
 
-    def wait_for_input(self) -> RunConfig:
-        assert self.process.stderr is not None
-        with self.process:
-            message = self.process.stderr.read().decode(errors="replace").strip()
-        if self.process.returncode:
-            reason = message or f"exit status {self.process.returncode}"
-            raise InputError(f"{self._input_directory}: cannot build the changed input: {reason}")
-        return load_run_config(self._input_directory)
-
-
-def load_changed_input(directory: Path, changes: Sequence[str]) -> RunConfig:
-    """Return the input after `changes`. Unless it is saved, this builds and saves it."""
-    if not changes:
-        return load_run_config(directory / "input")
-    return (
-        find_changed_input(directory, changes) or InputBuilder(directory, changes).wait_for_input()
-    )
+    def wait_for_builder(
+        self, builder: subprocess.Popen[bytes], changes: Sequence[str]
+    ) -> RunConfig:
+        assert builder.stderr is not None
+        with builder:
+            message = builder.stderr.read().decode(errors="replace").strip()
+        if (run_config := self.find_input(changes)) is None:
+            reason = message or f"exit status {builder.returncode}"
+            path = self._get_input_directory(changes)
+            raise InputError(f"{path}: cannot build the run's changed input: {reason}")
+        return run_config
 
 
 def load_current_input(directory: Path) -> RunConfig:
     """Return the input of the run in `directory`, with all the changes of its command log."""
-    return load_changed_input(directory, list_changes(read_commands(directory)))
+    return ChangedInputs(directory).load_input(list_changes(read_commands(directory)))

@@ -37,7 +37,7 @@ from lighttime.plan.file_system import replace_file
 from lighttime.plan.garbage_collection import reduce_garbage_collection
 from lighttime.plan.memory import release_free_memory
 from lighttime.plan.model import IntArray
-from lighttime.scenario.changed_input import list_changes, load_changed_input
+from lighttime.scenario.changed_input import ChangedInputs, list_changes
 from lighttime.scenario.commands import Command, read_commands
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.errors import CorruptStoreError, StoreError
@@ -135,7 +135,7 @@ def _decode_path(path: bytes) -> Path:
 
 
 def _load_input(run_directory: Path, commands: tuple[Command, ...]) -> tuple[RunConfig, FlowTable]:
-    run_config = load_changed_input(run_directory, list_changes(commands))
+    run_config = ChangedInputs(run_directory).load_input(list_changes(commands))
     run_config = replace(run_config, commands=commands)
     return run_config, FlowTable(run_config)
 

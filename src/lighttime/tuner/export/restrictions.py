@@ -54,6 +54,8 @@ def restrict_scenario(scenario: Scenario, has_priorities: bool) -> Scenario:
 
     Its stores are unlimited, because neither program holds bundles back for a full neighbor.
     """
+    # An export has one plan and one forecast, which are those in force after all changes.
+    scenario = replace(scenario, scripted_changes=(), branch=None)
     scenario = change_schedule(scenario, _remove_parallel_contacts)
     plan = remove_storage_limits(scenario.plan)
     plan = replace(
