@@ -8,6 +8,7 @@ from msgspec import structs
 from lighttime.plan.constants import NORMAL, UNLIMITED
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import FlowSettings
+from lighttime.scenario.branch_samples import sample_branch_contacts
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.export import find_dominant_rows
 from lighttime.scenario.intervals import select_rows
@@ -27,6 +28,15 @@ def _remove_parallel_contacts(scenario: Scenario) -> Scenario:
     table_rows = np.argsort(table.start, kind="stable")  # the order of `list_table_contacts`
     kept_rows = table_rows[find_dominant_rows(list_table_contacts(plan, table))]
     return replace(scenario, plan=replace(plan, contacts=select_rows(table, np.sort(kept_rows))))
+
+
+def _remove_branches(scenario: Scenario) -> Scenario:
+    """An export has one plan and one forecast: those in force after all changes."""
+    if not scenario.list_branches():
+        return scenario
+    actual = sample_branch_contacts(scenario, scenario.seed)
+    is_planned = actual is scenario.plan.contacts
+    return replace(scenario, actual=None if is_planned else actual, scripted_changes=(), branch=None)
 
 
 def merge_queues(scenario: Scenario) -> Scenario:
@@ -54,9 +64,7 @@ def restrict_scenario(scenario: Scenario, has_priorities: bool) -> Scenario:
 
     Its stores are unlimited, because neither program holds bundles back for a full neighbor.
     """
-    # An export has one plan and one forecast, which are those in force after all changes.
-    scenario = replace(scenario, scripted_changes=(), branch=None)
-    scenario = change_schedule(scenario, _remove_parallel_contacts)
+    scenario = change_schedule(_remove_branches(scenario), _remove_parallel_contacts)
     plan = remove_storage_limits(scenario.plan)
     plan = replace(
         plan,
