@@ -153,6 +153,17 @@ def test_node_that_is_killed_before_at_and_after_a_change_obeys_it(testbed, name
     assert restarts == [6060] and len(summary["restarts"]) > 1
 
 
+def test_resumed_run_builds_its_changed_input_again(testbed):
+    directory, launcher, _ = start_run(testbed, make_isolated_relay(), speed=100)
+    wait_for_time(directory, add_pass(directory, 400)[1])
+    launcher.kill()
+    find_local_hosts(testbed.directory)[0].kill_processes()
+    shutil.rmtree(directory / CHANGED_INPUTS_PATH)
+    launcher = testbed.start_command("resume", "run")
+    wait_for_status(directory, "running")
+    assert finish_run(directory, launcher)["bundles"]["delivered"] == 100
+
+
 def test_change_of_a_pause_survives_a_failover_and_carries_a_client_bundle(testbed):
     testbed.failover_timeout = "3 s"
     directory, launcher, daemons = start_run(testbed, make_isolated_relay(), 3)

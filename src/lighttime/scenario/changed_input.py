@@ -9,7 +9,8 @@ import fcntl
 import shutil
 import subprocess
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 from typing import Final
@@ -77,6 +78,14 @@ class ChangedInputs:
         name = f"{len(changes)}-{compute_digest((checksums, changes))}"
         return self.directory / CHANGED_INPUTS_PATH / name
 
+    @contextmanager
+    def _hold_lock(self, name: str) -> Iterator[None]:
+        path = self.directory / CHANGED_INPUTS_PATH / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with path.open("wb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            yield
+
     def _omit_flows(self, flows: list[Flow]) -> list[Flow]:
         digests = set(map(compute_digest, self._first_flows))
         changed_flows = [flow for flow in flows if compute_digest(flow) not in digests]
@@ -101,15 +110,16 @@ class ChangedInputs:
 
     def load_input(self, changes: Sequence[str], *, is_verified: bool = False) -> RunConfig:
         """Return the input after `changes`. Unless it is saved, this builds and saves it."""
-        run_config = self.find_input(changes, is_verified=is_verified)
-        return run_config or self.wait_for_builder(self.start_builder(changes), changes)
+        if run_config := self.find_input(changes, is_verified=is_verified):
+            return run_config
+        with self._hold_lock("builder.lock"):  # all nodes of a host may start without the input
+            run_config = self.find_input(changes)
+            return run_config or self.wait_for_builder(self.start_builder(changes), changes)
 
     def save_input(self, changes: Sequence[str], build_input: Callable[[], RunConfig]) -> None:
         """Do nothing if a copy is intact. Those before the previous change are deleted."""
         input_directory = self._get_input_directory(changes)
-        input_directory.parent.mkdir(parents=True, exist_ok=True)
-        with input_directory.with_name("lock").open("wb") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with self._hold_lock("writer.lock"):
             if self.find_input(changes) is not None:
                 return
             saved = _replace_shared_parts(build_input(), [], {}, self._omit_flows)
