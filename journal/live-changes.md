@@ -1,0 +1,77 @@
+# Changes to a live run
+
+`control RUN apply` must change a run whose nodes have already read ahead in their future, and whose safe times can be an hour
+beyond the clock. [control](control.md) has the command log. It guarantees that no node's clock passes a command's load limit before
+the node has read the command. [timeline](timeline.md) has that limit.
+
+## Successive changes in a scenario
+
+A scenario had one branch, which is both a change and the point at which samples part.
+
+| Option | Verdict |
+|---|---|
+| Merge each change into the one branch | Nodes would learn of the later one early. |
+| Turn a change into plan updates and faults | Announced outages, settings and priorities have no such form, and damage would be drawn again (`whatif.md`). |
+| A chain of branches under `Scenario.branch` | Every reader in the tuner takes that field as "where samples part", and an ended contact log would come back to life at a live change. |
+| `Scenario.scripted_changes` before `branch`, of the same type, with `keeps_seed` | Chosen. One builder, reader and writer serve both, and the tuner sees a scenario without a branch. |
+
+A change may precede one that is already scheduled, so the later ones are applied again, and the command is refused if one becomes invalid.
+Two changes never share a time: a merged change cancels before it adds, which is not what the two did in turn. Priorities of stored
+products accumulate, and a return to the flow's own priority is an explicit entry, because the bundles have been relabeled.
+
+For 14 random networks, with and without a branch, the ledgers are byte for byte those from before this design.
+
+## Who builds the changed input
+
+| Option | Verdict |
+|---|---|
+| Each node | The planner takes seconds, and starts threads. |
+| The command carries it | 45 MB of routing tables at 1,000 nodes, through the voters. |
+| A request to each host before the command | It would still need another way after a failover, a restored disk or a lost file. |
+| A cache per host, named by the changes, which whoever misses it fills in a subprocess | Chosen. The audit uses it too, and so imports no planner. An edited command has another name. |
+
+Earlier revisions keep their routing tables, so a change plans once, and one with only faults not at all. The time is first searched
+with contacts and crashes alone. The final `find_load_limit` on the two complete inputs decides; nothing trusts the kind of change.
+
+## Safe times
+
+| Option | Verdict |
+|---|---|
+| Take effect after every granted safe time | An isolated node has one an hour ahead, and is just the node that gets an extra pass. |
+| Grant less far ahead in paced runs | Runs without commands would wake more often. |
+| Revoke | Chosen. A node cuts its safe time to the load limit until its coordinator has the new graph, and then once more. |
+
+Reported bounds cannot be revoked, but in a paced run none exceeds the admission time, so the change is at least two admission periods ahead. A
+host that is still building caps its nodes' bounds at the change, and withdraws the later bounds that it derived for other hosts.
+
+## Cost
+
+Six hours of `stress` with 1,000 nodes at 60x, compiled, single runs at a load average of 80 to 140 on 32 cores. The nodes' CPU time is above their idle share.
+
+| Change | First version: CPU, memory, lag | With shared objects | The command returns after |
+|---|---|---|---|
+| 1: an outage | 35 s, +4.9 GB, 1.5 s | 19 s, +1.8 GB, 0.6 s | 2.0 s |
+| 2: a cancellation | 90 s, +5.9 GB, 2.5 s | 45 s, +2.3 GB, 1.3 s | 3.6 s |
+| 3: a setting | | 45 s, +0.6 GB, 1.5 s | 4.0 s |
+| 4: a priority | | 47 s, +0.5 GB, 1.4 s | 7.5 s |
+
+In the first version each node decoded the nodes, and one forecast per change. A saved input now omits what the run's own input has. It still has
+every later revision's tables, so two copies took 548 MB after those four changes. The goal of 2 s at 1,000 nodes is missed: the planner and the
+lead of a link each take longer, and a build that outlasts its margin is repeated. On Halcyon a build takes 0.04 to 0.2 CPU seconds.
+
+## Evidence
+
+- In-process, 260 random networks took 1,758 changes of all kinds, each loaded at a random time up to its limit. About a quarter began as a sample of
+  a `whatif` option. All that finished had the ledgers of a fresh run, and passed the audit.
+- 60 live runs, half of them on two or three hosts, took 398 changes. The 28 without a kill had the digest of their written scenario. The 32 with
+  151 kills passed the audit. A kill is a restart in a paced ledger, so those cannot have that digest; a stopped node and a killed coordinator of one machine keep it.
+- The tampering tests found that the audit passed a node which ignored a scripted crash, if nothing arrived during its downtime. `link.no_downtime` now fails it.
+- `tune --target` kept the branches of a scenario but dropped its revisions, and its confirming run failed the audit. It now takes the plan after all changes.
+
+## Limits
+
+- A new link shifts the link indexes of the ledger, and is refused.
+- `--duration` cuts a listed flow without recomputing its mean size and interval, and the written files do. The planner can then differ. `export` compares the
+  two inputs and warns; it did for 3 of the 260 networks, and one of those had another digest.
+- If `--duration` cuts all products of a `drop` rule in the scenario's own branch, that rule is invalid for the run, and `export` fails, as do changes before the branch (2 of the 260).
+- The read-ahead of a link includes twice the range of its hop's delays over the whole plan. On a plan of months that is most of the lead.
