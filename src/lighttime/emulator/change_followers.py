@@ -7,16 +7,21 @@ its host neither pass the change's load limit, nor promise a time after the chan
 from collections.abc import Sequence
 from pathlib import Path
 from subprocess import Popen
+from typing import Final
 
 from lighttime.emulator.command_reader import CommandReader
 from lighttime.emulator.context import NodeContext
+from lighttime.emulator.pacing import Pacer
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.sync.table import CHANGE_COUNT
-from lighttime.plan.constants import NEVER
+from lighttime.plan.constants import MINUTE, NEVER
 from lighttime.scenario.changed_input import ChangedInputs, list_changes, select_apply_commands
 from lighttime.scenario.commands import Command, read_commands
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.timeline import Timeline
+
+# A load takes about 20 ms of CPU time, so 1,000 at once delay the run.
+MAX_LOAD_PERIOD: Final = 10 * MINUTE
 
 
 def load_start_config(context: NodeContext) -> RunConfig:
@@ -34,16 +39,34 @@ class NodeChangeFollower:
         # The least values of the other changes.
         self.load_limit: int = NEVER
         self.change_time: int = NEVER
+        self._load_time: int = NEVER  # until it is chosen
 
     def read_commands(self, commands: Sequence[Command]) -> None:
         self._changes = list_changes(commands)
+        self._load_time = NEVER
         for command in select_apply_commands(commands)[self._granted_count :]:
             self.load_limit = min(self.load_limit, command.load_limit)
             self.change_time = min(self.change_time, command.time)
         self._limit_safe_time()
 
+    def load_due_changes(self, pacer: Pacer) -> None:
+        """Call this between events, after each `Synchronizer.read_input`.
+
+        The nodes load in turn, within the first half of the time to the load limit.
+        """
+        if self.load_limit == NEVER:
+            return
+        if self._load_time == NEVER:
+            period = min(MAX_LOAD_PERIOD, max(0, self.load_limit - pacer.wall_time) // 2)
+            node_count = len(self._context.run_config.plan.nodes)
+            self._load_time = pacer.wall_time + period * self._context.node // node_count
+        if pacer.is_paused or pacer.admission_time >= self._load_time:
+            self.load_changes()
+        else:
+            self._limit_safe_time()
+
     def load_changes(self) -> None:
-        """Call this between events, after each `Synchronizer.read_input`."""
+        """Only limit the safe time unless the coordinator has loaded the changes."""
         if self.load_limit == NEVER:
             return
         sync, context, changes = self._sync, self._context, self._changes
@@ -58,7 +81,7 @@ class NodeChangeFollower:
             inputs = ChangedInputs(context.host_directory, context.run_config)
             sync.node.load_timeline(Timeline(inputs.load_input(changes, is_verified=True)))
         self._granted_count = len(changes)
-        self.load_limit = self.change_time = NEVER
+        self.load_limit = self.change_time = self._load_time = NEVER
 
     def _limit_safe_time(self) -> None:
         clock = self._sync.clock

@@ -147,7 +147,7 @@ class NodeLoop:
         safe_time = clock.safe_time
         self._sync.read_input()
         self._update_wall_time()
-        self._changes.load_changes()
+        self._changes.load_due_changes(self._pacer)
         if clock.safe_time > safe_time:
             self._refresh_time = self._pacer.admission_time
 
