@@ -46,10 +46,10 @@ def test_sharding_changes_no_result(tmp_path, monkeypatch, seed):
 def test_audit_threads_load_the_input_once(tmp_path, monkeypatch):
     load_input, directories = tasks._load_input, []
 
-    def load_slowly(directory):
+    def load_slowly(directory, *arguments):
         directories.append(directory)
         time.sleep(0.05)
-        return load_input(directory)
+        return load_input(directory, *arguments)
 
     monkeypatch.setattr(tasks, "_load_input", load_slowly)
     write_run(tmp_path, make_random_run_config(Random(46), payload_mode="virtual"))

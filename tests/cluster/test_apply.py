@@ -71,19 +71,25 @@ def make_isolated_relay():
     return make_scenario(contacts, [make_flow("a", "c", count=100, size=10_000, interval=10)])
 
 
-def add_pass(directory, lead_s=200):
-    """Return the command that connects b and c, and when it does."""
-    start = int(get_run_status(directory).plan_time_s) + lead_s
+def add_pass(directory):
+    """Return the command that connects b and c, and when it does.
+
+    The clock is slow meanwhile, so that a loaded machine does not make the change late.
+    """
+    speed = get_run_status(directory).speed
+    start = lighttime.set_run_speed(directory, 1).time // SECOND + 200
     values = {"start": start, "end": 8000, "rate": "1 Mbit/s", "delay": 1}
     contacts = [{"source": ends[0], "destination": ends[1], **values} for ends in ("bc", "cb")]
-    return lighttime.change_run(directory, {"add_contacts": contacts}).command, start * SECOND
+    command = lighttime.change_run(directory, {"add_contacts": contacts}).command
+    lighttime.set_run_speed(directory, speed)
+    return command, start * SECOND
 
 
 @pytest.mark.parametrize(("seed", "host_count"), [(0, 0), (1, 0), (2, 2)])
 def test_live_run_has_the_digest_of_its_written_scenario(testbed, seed, host_count):
     random = Random(seed)
     scenario = make_base(random)
-    directory, launcher, _ = start_run(testbed, scenario, host_count, speed=200)
+    directory, launcher, _ = start_run(testbed, scenario, host_count, speed=100)
     applied_count = 0
     for kind in random.sample(KINDS * 2, 2 * len(KINDS)):
         pause = random.random() < 0.3 and lighttime.pause_run(directory)
@@ -116,7 +122,7 @@ def test_stopped_process_and_lost_input_delay_a_change_but_keep_the_digest(testb
     pid = pids.get(name) or host.state.coordinator_lock.get_holder()
     os.kill(pid, signal.SIGSTOP)
     try:
-        add_pass(directory, 400)
+        add_pass(directory)
         shutil.rmtree(directory / CHANGED_INPUTS_PATH)
         lighttime.set_run_speed(directory, FINAL_SPEED)
     finally:
@@ -155,7 +161,7 @@ def test_node_that_is_killed_before_at_and_after_a_change_obeys_it(testbed, name
 
 def test_resumed_run_builds_its_changed_input_again(testbed):
     directory, launcher, _ = start_run(testbed, make_isolated_relay(), speed=100)
-    wait_for_time(directory, add_pass(directory, 400)[1])
+    wait_for_time(directory, add_pass(directory)[1])
     launcher.kill()
     find_local_hosts(testbed.directory)[0].kill_processes()
     shutil.rmtree(directory / CHANGED_INPUTS_PATH)
