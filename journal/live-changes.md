@@ -59,12 +59,16 @@ In the first version each node decoded the nodes, and one forecast per change. A
 every later revision's tables, so two copies took 548 MB after those four changes. The goal of 2 s at 1,000 nodes is missed: the planner and the
 lead of a link each take longer, and a build that outlasts its margin is repeated. On Halcyon a build takes 0.04 to 0.2 CPU seconds.
 
+Nodes now load in turn, over half of the time to the load limit. Two faults then had lags of 0.4 and 0.5 s, but at a load average of 150, so the gain is not
+established. It cannot help when all nodes adopt a new plan at one plan time.
+
 ## Evidence
 
 - In-process, 260 random networks took 1,758 changes of all kinds, each loaded at a random time up to its limit. About a quarter began as a sample of
   a `whatif` option. All that finished had the ledgers of a fresh run, and passed the audit.
-- 60 live runs, half of them on two or three hosts, took 398 changes. The 28 without a kill had the digest of their written scenario. The 32 with
-  151 kills passed the audit. A kill is a restart in a paced ledger, so those cannot have that digest; a stopped node and a killed coordinator of one machine keep it.
+- 80 live runs, 39 of them on two or three hosts, took 531 changes. The 37 without a kill had the digest of their written scenario. The 43 with
+  201 kills passed the audit. A kill is a restart in a paced ledger, so those cannot have that digest; a stopped node and a killed coordinator of one machine keep it.
+- Without the revocation, the node that gets an extra pass receives a frame 20 minutes in its past.
 - The tampering tests found that the audit passed a node which ignored a scripted crash, if nothing arrived during its downtime. `link.no_downtime` now fails it.
 - `tune --target` kept the branches of a scenario but dropped its revisions, and its confirming run failed the audit. It now takes the plan after all changes.
 
