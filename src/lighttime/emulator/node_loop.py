@@ -2,15 +2,18 @@
 
 from collections import deque
 from collections.abc import Callable
-from time import monotonic
+from time import monotonic, monotonic_ns
 from typing import Final
 
+from lighttime.emulator.change_followers import NodeChangeFollower
+from lighttime.emulator.command_reader import CommandReader
 from lighttime.emulator.context import (
     PHASE_FINISHED,
     PHASE_RUNNING,
     STATUS_LAG,
     STATUS_MAX_LAG,
     STATUS_PLAN_TIME,
+    STATUS_PROGRESS_TIME,
     STATUS_STOP,
     STATUS_WALL_ORIGIN,
     NodeContext,
@@ -38,10 +41,14 @@ class NodeLoop:
         self.after_events: Callable[[], None] | None = None
         self.before_close: Callable[[], None] | None = None  # at the closing time
         self._context = context
+        self._commands = CommandReader(context.host_directory, context.status)
         self._sync = sync
         self._status = status
         self._plan_end: int = run_config.plan.end
         self._pacer = Pacer(run_config.speed, context.node, len(run_config.plan.nodes))
+        self._pacer.load_log(self._commands.log)
+        self._changes = NodeChangeFollower(context, sync)
+        self._changes.read_commands(self._commands.log.commands)
         self._earliest_send_time = 0
         self._held_messages: deque[tuple[int, OutboundMessage]] = deque()  # with their tickets
         self._held_size = 0
@@ -55,10 +62,16 @@ class NodeLoop:
     def node(self) -> EmulatedNode:
         return self._sync.node
 
+    @property
+    def wall_time(self) -> int:
+        """The plan time that the clock had reached when the current client request began."""
+        return self._pacer.wall_time
+
     def limit_transmissions(self) -> None:
         """After a recovery from the store, send nothing that a neighbor could no longer accept."""
         sync = self._sync
         node = self.node
+        self._changes.load_changes()  # before the first grant, which it would revoke
         while not self._status.row[STATUS_STOP]:
             sync.read_input()
             if sync.clock.safe_time:
@@ -133,13 +146,21 @@ class NodeLoop:
         clock = self._sync.clock
         safe_time = clock.safe_time
         self._sync.read_input()
-        self._pacer.origin = self._status.row[STATUS_WALL_ORIGIN]
-        self._pacer.update_wall_time()
+        self._update_wall_time()
+        self._changes.load_due_changes(self._pacer)
         if clock.safe_time > safe_time:
             self._refresh_time = self._pacer.admission_time
 
+    def _update_wall_time(self) -> None:
+        self._pacer.origin = self._status.row[STATUS_WALL_ORIGIN]
+        sample_time = monotonic_ns()  # if the log has no hold yet, its writer samples a later time
+        if self._commands.refresh_log():
+            self._pacer.load_log(self._commands.log)
+            self._changes.read_commands(self._commands.log.commands)
+        self._pacer.update_wall_time(sample_time)
+
     def _find_client_time(self) -> int:
-        self._pacer.update_wall_time()
+        self._update_wall_time()
         limit = min(self._sync.clock.safe_time, self._sync.inbox.get_next_time()) - 1
         return max(self.node.now, min(self._pacer.wall_time, min(limit, self._plan_end)))
 
@@ -164,6 +185,7 @@ class NodeLoop:
         if sync.is_blocked() or self._held_size > MAX_HELD_BYTES:
             return False
         limit = min(self._plan_end, self._pacer.wall_time)
+        node.pace = self._pacer.pace
         event_count = size = 0
         while event_count < MAX_STEP_EVENTS and size < MAX_STEP_BYTES and not node.has_crashed:
             time = sync.inbox.get_next_time()
@@ -218,9 +240,12 @@ class NodeLoop:
         if self._held_messages:
             bound = min(bound, self._held_messages[0][1].emission_time)
         wake_time = max(safe_time, min(event_time, self._plan_end))
-        if safe_time < admission_time != self._refresh_time:
+        is_before_pause = self._pacer.is_paused and safe_time <= self._pacer.wall_time
+        if is_before_pause or safe_time < admission_time != self._refresh_time:
             wake_time = safe_time  # so that the clock of an idle node can follow the wall clock
-        sync.report_times(bound, wake_time if safe_time <= self._plan_end else NEVER)
+        if safe_time > self._plan_end or wake_time > self._changes.load_limit:
+            wake_time = NEVER
+        sync.report_times(min(bound, self._changes.change_time), wake_time)
 
     def _wait_for_progress(self) -> None:
         sync = self._sync
@@ -231,6 +256,8 @@ class NodeLoop:
             self._set_phase(PHASE_FINISHED)
         can_run = event_time < safe_time and self._held_size <= MAX_HELD_BYTES
         timeout = pacer.get_timeout(event_time if can_run and not sync.is_blocked() else NEVER)
+        if pacer.is_paused and self._status.row[STATUS_PLAN_TIME] < pacer.wall_time:
+            timeout = min(timeout, STATUS_PERIOD_SECONDS)
         if self._uncommitted_callbacks:
             timeout = 0.0
         sync.wait_for_input(int(min(IDLE_TIMEOUT_SECONDS, timeout) * SECOND))
@@ -278,3 +305,5 @@ class NodeLoop:
         row[STATUS_LAG] = self.node.lag
         row[STATUS_MAX_LAG] = max(row[STATUS_MAX_LAG], self.node.committer.max_lag)
         self._status.write_status(min(self._plan_end, self._pacer.wall_time))
+        if self._pacer.is_paused and row[STATUS_PLAN_TIME] >= self._pacer.wall_time:
+            row[STATUS_PROGRESS_TIME] = monotonic_ns()  # a pause is no stall
