@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from lighttime.emulator.live_changes import build_apply_command
+from lighttime.plan.errors import InputError
 from tests.client.test_send_recv import read_files
 from tests.support.archives import extract_archive
 from tests.support.cluster import Testbed, read_summary
@@ -45,3 +47,9 @@ def test_interrupted_run_resumes_and_delivers_every_bundle(fetch_files, tmp_path
     assert summary["flows"][0]["bundles"]["delivered"] == 40
     assert not any(node["repaired_payloads"] for node in summary["nodes"])
     fetch_files("interrupted", "recv", AT_DESTINATION + AT_RELAY)
+
+
+def test_change_is_refused_with_its_reason(fetch_files, tmp_path):
+    change = {"settings": {"routing": {"algorithm": "sabr"}}}
+    with pytest.raises(InputError, match="an earlier release started the run"):
+        build_apply_command(tmp_path / "interrupted", [], change, 0, 1.0)

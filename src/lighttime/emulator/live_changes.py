@@ -82,7 +82,10 @@ def _find_earliest_time(
 
 def _describe_early_effect(run_config: RunConfig, limit: int, reached_time: int) -> str:
     if limit == -1:
-        return "the change would alter what the nodes have known since the start of the run"
+        return (
+            "the change would alter what the nodes have known since the start of the run, or an "
+            "earlier release started the run"
+        )
     shortfall = round_up(reached_time - limit, SECOND)
     time_text = describe_plan_time(run_config.plan, round_up(reached_time, SECOND))
     return (

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from lighttime.migrations.routing_tables import migrate_routing_tables
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import describe_error
 from lighttime.scenario.branches import insert_scripted_change
@@ -32,6 +33,8 @@ def change_run_config(run_config: RunConfig, change: Change) -> RunConfig:
     """Return the input of a run that had `change` from the start, as a scripted change."""
     assert change.time
     revisions = run_config.revisions or run_config.list_revisions(0)
+    for revision in revisions:
+        migrate_routing_tables(run_config.plan, revision.routing_tables)
     changed = build_run_config(
         insert_scripted_change(rebuild_scenario(run_config), change),
         payload_mode=run_config.payload_mode,
