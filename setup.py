@@ -29,6 +29,7 @@ COMPILED_PATTERNS = [
     "ledger/schema.py",
     "ledger/writer.py",
     "protocol/**/*.py",
+    "scenario/pace.py",
     *(
         f"store/{name}.py"
         for name in ["disk", "extents", "payload_buffer", "payload_file", "pieces"]
@@ -39,9 +40,11 @@ COMPILED_PATTERNS = [
         for name in [
             "application",
             "block_layout",
+            "change_followers",
             "channel",
             "client_submissions",
             "client_upload",
+            "command_reader",
             "committer",
             "deferred_commits",
             "flow_submissions",
