@@ -12,8 +12,13 @@ if TYPE_CHECKING:
     from lighttime.api import resume_run as resume_run
     from lighttime.api import run_scenario as run_scenario
     from lighttime.api import stop_run as stop_run
+    from lighttime.cluster.launch.control import change_run as change_run
+    from lighttime.cluster.launch.control import continue_run as continue_run
+    from lighttime.cluster.launch.control import pause_run as pause_run
+    from lighttime.cluster.launch.control import set_run_speed as set_run_speed
     from lighttime.cluster.manifest import RunError as RunError
     from lighttime.plan.errors import InputError as InputError
+    from lighttime.replay.rehearsal_files import write_rehearsal as write_rehearsal
     from lighttime.scenario.in_memory import apply_changes as apply_changes
     from lighttime.scenario.in_memory import build_scenario as build_scenario
     from lighttime.scenario.in_memory import save_scenario as save_scenario
@@ -41,16 +46,21 @@ else:
         "apply_changes": "scenario.in_memory",
         "build_scenario": "scenario.in_memory",
         "calibrate_scenario": "tuner.calibration.execution",
+        "change_run": "cluster.launch.control",
         "compare_options": "tuner.whatif.execution",
+        "continue_run": "cluster.launch.control",
         "load_scenario": "scenario.loader",
         "open_run": "api",
+        "pause_run": "cluster.launch.control",
         "plan_passes": "tuner.passes.execution",
         "resume_run": "api",
         "run_scenario": "api",
         "save_scenario": "scenario.in_memory",
+        "set_run_speed": "cluster.launch.control",
         "stop_run": "api",
         "sweep_scenario": "tuner.sweep.execution",
         "tune_scenario": "tuner.tuning",
+        "write_rehearsal": "replay.rehearsal_files",
     }
     __all__ = list(_MODULES)
 

@@ -27,12 +27,13 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import parse_duration
+from lighttime.scenario.changed_input import load_current_input
+from lighttime.scenario.commands import Command, read_commands
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import PayloadMode, RunConfig
-from lighttime.scenario.run_config_files import load_run_config
 
 RECORD_KINDS: Final = {
     "accept": schema.ACCEPT,
@@ -83,10 +84,14 @@ class Run:
     @cached_property
     def replay(self) -> RunConfig:
         """The plan, actual contacts, settings and seed that the run used."""
-        return load_run_config(self.directory / "input")
+        return load_current_input(self.directory)
 
     def get_status(self) -> RunStatus:
         return get_run_status(self.directory)
+
+    def read_commands(self) -> tuple[Command, ...]:
+        """Return the commands of `lighttime control`, in their order."""
+        return read_commands(self.directory)
 
     def read_submissions(self) -> pl.DataFrame:
         """Return one row per submission, with its times, outcome and path."""
