@@ -33,6 +33,7 @@ if TYPE_CHECKING:
     from lighttime.tuner.tuning import tune_scenario as tune_scenario
     from lighttime.tuner.whatif.execution import compare_options as compare_options
     from lighttime.tuner.whatif.result import WhatIfOptions as WhatIfOptions
+    from lighttime.watch.server import watch_run as watch_run
 else:
     _MODULES = {
         "CalibrationOptions": "tuner.calibration.result",
@@ -60,6 +61,7 @@ else:
         "stop_run": "api",
         "sweep_scenario": "tuner.sweep.execution",
         "tune_scenario": "tuner.tuning",
+        "watch_run": "watch.server",
         "write_rehearsal": "replay.rehearsal_files",
     }
     __all__ = list(_MODULES)

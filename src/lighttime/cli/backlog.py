@@ -7,6 +7,7 @@ import typer
 
 from lighttime.analysis.backlog import find_backlog
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.ledger_prefix import RunPrefix
 from lighttime.analysis.submission_table import check_table_path, write_table
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_size, format_count
@@ -17,9 +18,15 @@ from lighttime.scenario.formats.times import describe_plan_time, parse_plan_time
 def write_backlog(run: FinishedRun, time_text: str, path: Path) -> None:
     plan = run.plan
     try:
-        time = parse_plan_time(time_text, plan.start_unix_time if plan.has_epoch else None)
+        epoch = plan.start_unix_time if plan.has_epoch else None
+        time = run.reached_time if time_text == "now" else parse_plan_time(time_text, epoch)
     except InputError as error:
         raise InputError(f"--backlog-at: {error}") from error
+    if isinstance(run, RunPrefix) and time > run.end_time:
+        raise InputError(
+            f"--backlog-at: the run has only reached {run.format_time(run.end_time)}; "
+            "`--backlog-at now` selects that time"
+        )
     rows, split_count, omitted_count, report_count, omitted_report_count = find_backlog(run, time)
     check_table_path(path, rows.columns, rows.columns[:-ADDED_COLUMN_COUNT])
     content = io.BytesIO()

@@ -28,6 +28,7 @@ COMMANDS: Final = {
     "check": "Validate a scenario; show its capacity bound, proved limit, disk and memory.",
     "run": "Replay a scenario with one process per node, then audit it.",
     "status": "Show a run's state, plan time and node processes.",
+    "watch": "Serve a live page of a run's links, stores, backlog and deadlines.",
     "control": "Pause or continue a paced run, or change its speed or its plan.",
     "stop": "End a run at its current plan time and audit it.",
     "resume": "Continue a run after its launcher, a daemon or a host died.",

@@ -1,7 +1,7 @@
 """`lighttime report`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 
@@ -16,12 +16,31 @@ from lighttime.cli.remedies import (
 )
 from lighttime.plan.errors import InputError
 
+LIVE_REPORT_NAME: Final = "report-in-progress.html"
+_OUTPUT_HELP: Final = f"The file to write. [default: RUN/report.html, or RUN/{LIVE_REPORT_NAME}]"
+
+
+def _report_live_run(
+    run_directory: Path, page_path: Path | None, backlog_time: str | None, backlog_path: Path | None
+) -> None:
+    from lighttime.analysis.report.page import write_page
+    from lighttime.analysis.report.prefix_page import build_prefix_page
+    from lighttime.cli.backlog import write_backlog
+    from lighttime.cluster.launch.live_prefix import open_live_prefix
+
+    with open_live_prefix(run_directory) as run:
+        if backlog_path and backlog_time is not None:
+            write_backlog(run, backlog_time, backlog_path)
+        if page_path:
+            write_page(page := build_prefix_page(run), page_path)
+            typer.echo(f"{page.verdict}\nWrote {typer.format_filename(page_path)}")
+        else:
+            typer.echo("The run is in progress, and is not audited.")
+
 
 def report_command(
     run_directory: RunArgument,
-    output: Annotated[
-        Path | None, typer.Option("--out", help="The file to write. [default: RUN/report.html]")
-    ] = None,
+    output: Annotated[Path | None, typer.Option("--out", help=_OUTPUT_HELP)] = None,
     table_path: Annotated[
         Path | None,
         typer.Option(
@@ -32,7 +51,9 @@ def report_command(
     ] = None,
     backlog_time: Annotated[
         str | None,
-        typer.Option("--backlog-at", metavar="TIME", help="The time of --backlog-out, such as 3d."),
+        typer.Option(
+            "--backlog-at", metavar="TIME", help="The time of --backlog-out, such as 3d or now."
+        ),
     ] = None,
     backlog_path: Annotated[
         Path | None,
@@ -53,10 +74,19 @@ def report_command(
     from lighttime.analysis.report.page import write_page
     from lighttime.analysis.report.page_files import REPORT_NAME, verify_ledgers
     from lighttime.analysis.report.run_page import REMEDY_TITLE, build_run_page
+    from lighttime.analysis.summary import SUMMARY_FILE_NAME
     from lighttime.analysis.text_table import escape_controls
+    from lighttime.cluster.manifest import MANIFEST_NAME
 
     if (backlog_time is None) != (backlog_path is None):
         raise InputError("--backlog-at and --backlog-out must be given together")
+    is_run = (run_directory / MANIFEST_NAME).exists()
+    if is_run and not (run_directory / SUMMARY_FILE_NAME).exists():
+        if table_path:
+            raise InputError("--submissions needs a run that has ended")
+        page_path = (output or run_directory / LIVE_REPORT_NAME) if has_page else None
+        _report_live_run(run_directory, page_path, backlog_time, backlog_path)
+        return
     run = FinishedRun(run_directory)
     path = output or run_directory / REPORT_NAME
     verify_ledgers([run], path)

@@ -12,6 +12,7 @@ from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.context import PHASE_RUNNING
 from lighttime.emulator.mirror.status import MirrorStatus
+from lighttime.emulator.samples import NodeSample
 from lighttime.scenario.pace import PaceSegment
 
 
@@ -83,6 +84,12 @@ class Host(Protocol):
 
     def collect_stacks(self) -> str:
         """Return the Python stacks of the run's processes on this host."""
+
+    def sample_nodes(self) -> list[NodeSample]:
+        """See `observation.sample_nodes`."""
+
+    def collect_live_ledgers(self, directory: Path) -> None:
+        """See `observation.export_live_ledgers`."""
 
     def install_assignment(self, assignment: Assignment) -> None:
         """Make `assignment` durable. A new epoch kills all processes and clears a failure."""

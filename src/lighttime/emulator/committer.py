@@ -114,6 +114,10 @@ class Committer:
             self._retired_size += size
             self.total_retired_size += size
 
+    def count_committed_rows(self) -> int:
+        """Return how many buffered ledger rows precede the last commit point."""
+        return self._row_count
+
     def count_buffered_rows(self) -> int:
         """Return how many ledger rows the next store commit would take."""
         return self._row_count if self._journal.uncommitted_count else self._ledger.row_count

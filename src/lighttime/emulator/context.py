@@ -34,7 +34,10 @@ STATUS_STEP_COUNT: Final = 12
 STATUS_LOG_VERSION: Final = 13  # changes after each write of the host's command log
 STATUS_CREATION_TIME: Final = 14  # the latest of the bundles that the node recovered
 STATUS_MISS_COUNT: Final = 15  # `LedgerWriter.miss_count`, since the node last started
-STATUS_WIDTH: Final = 16
+# An observer writes its `time.monotonic_ns()` to request a `NodeSample`, or `BufferedRows`.
+STATUS_SAMPLE_REQUEST: Final = 16
+STATUS_ROWS_REQUEST: Final = 17
+STATUS_WIDTH: Final = 18
 # In STATUS_WAITING_FOR, from a scripted crash until the successor has recovered.
 WAITING_FOR_STORE: Final = -2
 

@@ -11,10 +11,13 @@ from lighttime.emulator.context import (
     STATUS_PHASE,
     STATUS_PLAN_TIME,
     STATUS_PROGRESS_TIME,
+    STATUS_ROWS_REQUEST,
+    STATUS_SAMPLE_REQUEST,
     STATUS_STORED_BYTES,
     STATUS_WAITING_FOR,
     NodeContext,
 )
+from lighttime.emulator.sampler import Sampler
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.sync.table import SLOWEST_NODE
 
@@ -24,6 +27,7 @@ class StatusWriter:
         self.row = context.status
         self.phase = PHASE_CONNECTING
         self._sync = sync
+        self._sampler = Sampler(context)
         self._progress_time: memoryview = context.table.progress_times[context.node :].data
 
     def write_status(self, max_time: int) -> None:
@@ -45,3 +49,5 @@ class StatusWriter:
         row[STATUS_MISS_COUNT] = node.context.ledger.miss_count
         row[STATUS_CREATION_TIME] = node.last_creation_time
         row[STATUS_PHASE] = self.phase
+        if row[STATUS_SAMPLE_REQUEST] or row[STATUS_ROWS_REQUEST]:
+            self._sampler.answer_requests(node, time)

@@ -19,6 +19,7 @@ from lighttime.emulator.flow_submissions import (
 )
 from lighttime.emulator.int_column import IntColumn
 from lighttime.emulator.payloads import Payloads
+from lighttime.emulator.samples import ACCEPTED, AWAITING_RETRY, UnrecordedRange
 from lighttime.ledger.schema import QUEUED_NEW, REFUSED_DOWN, REFUSED_STORAGE
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
 from lighttime.plan.cursor import compute_airtime, compute_volume
@@ -41,7 +42,8 @@ MIN_DISPATCH_SIZE: Final = 64_000
 RETRY_PERIOD: Final = MINUTE
 # Bundles are dispatched at least this long before a window ends.
 WINDOW_END_GUARD: Final = 2 * SECOND
-_ACCEPTED: Final = -1
+
+_SavedDecisions = tuple[int, int, list[tuple[int, int]], bool, int, bool]
 
 
 class OutboundWindows:
@@ -132,7 +134,7 @@ class FlowSource(Timer):
         self._total_count: int = flow.count_submissions(agent.context.plan.end)
         self._recorded_count = agent.journal.get_counter(self._cursor_name)
         self._decided_count = self._recorded_count
-        # The unrecorded decisions up to the latest refusal: (count, _ACCEPTED or REFUSED_*).
+        # The unrecorded decisions up to the latest refusal: (count, ACCEPTED or REFUSED_*).
         self._decisions: list[tuple[int, int]] = []
         self._accepted_count = 0  # of those after it
         self._last_range: BundleRange | None = None  # until it is dispatched
@@ -224,7 +226,7 @@ class FlowSource(Timer):
         if self._recorded_count == self._decided_count:
             return
         for count, outcome in self._decisions:
-            if outcome == _ACCEPTED:
+            if outcome == ACCEPTED:
                 self._store_submissions(count)
             else:
                 self._record_refusals(count, outcome)
@@ -233,6 +235,34 @@ class FlowSource(Timer):
             self._store_submissions(self._accepted_count)
             self._accepted_count = 0
         self._agent.journal.set_value(self._cursor_name, (self._recorded_count,))
+
+    def save_decisions(self) -> _SavedDecisions:
+        return (
+            self._decided_count,
+            self._accepted_count,
+            self._decisions.copy(),
+            self._is_retrying,
+            self._retry_reason,
+            self.is_watched,
+        )
+
+    def restore_decisions(self, saved: _SavedDecisions) -> None:
+        self._decided_count, self._accepted_count, self._decisions = saved[0], saved[1], saved[2]
+        self._is_retrying, self._retry_reason, self.is_watched = saved[3], saved[4], saved[5]
+
+    def list_unrecorded(self, until: int) -> list[UnrecordedRange]:
+        """Return the unrecorded submissions, once all up to `until` are decided."""
+        decisions = [*self._decisions, (self._accepted_count, ACCEPTED)]
+        if self._is_retrying:
+            submitted_count = min(self._total_count, self._submissions.count_until(until))
+            decisions.append((submitted_count - self._decided_count, AWAITING_RETRY))
+        ranges: list[UnrecordedRange] = []
+        first = self._recorded_count
+        for count, outcome in decisions:
+            if count > 0:
+                ranges.append((self.index, first, count, outcome))
+                first += count
+        return ranges
 
     def update_outlook(self) -> None:
         """Note what the route of the range that has just been dispatched permits."""
@@ -272,7 +302,7 @@ class FlowSource(Timer):
             return
         self._decided_count += count
         if self._accepted_count:
-            self._decisions.append((self._accepted_count, _ACCEPTED))
+            self._decisions.append((self._accepted_count, ACCEPTED))
             self._accepted_count = 0
         elif self._decisions and self._decisions[-1][1] == reason:
             count += self._decisions.pop()[0]
@@ -370,6 +400,28 @@ class Traffic(Timer):
             if count:
                 source.accept(count)
             self.watch_source(source)
+
+    def preview_decisions(self, until: int, is_down: bool) -> tuple[list[UnrecordedRange], int]:
+        """Return the unrecorded submissions up to `until`, and the storage use with them.
+
+        The node has no event up to `until`. This decides them, and then reverts the decisions.
+        """
+        budget, sources = self.agent.custodian.budget, list(self._sources.values())
+        saved = [source.save_decisions() for source in sources]
+        heap, next_time, used, peak = self._heap.copy(), self.next_time, budget.used, budget.peak
+        if is_down:
+            for source in sources:
+                if source.count_due(until):
+                    source.refuse_due(until, REFUSED_DOWN)
+        else:
+            self.submit_due(until)
+        ranges = [item for source in sources for item in source.list_unrecorded(until)]
+        added_size: int = budget.used - used
+        budget.add_usage(SOURCE_CLASS, -added_size)
+        self._heap, self.next_time, budget.peak = heap, next_time, peak
+        for source, decisions in zip(sources, saved, strict=True):
+            source.restore_decisions(decisions)
+        return ranges, used + added_size
 
     def apply_plan_update(self) -> None:
         context = self.agent.context

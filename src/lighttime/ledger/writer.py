@@ -79,6 +79,9 @@ class LedgerWriter:
         self._buffer.write(packed_rows)
         self.row_count += len(packed_rows) // ROW_BYTES
 
+    def peek_rows(self) -> bytes:
+        return self._buffer.getvalue()
+
     def take_rows(self, row_count: int) -> bytes:
         """Remove and return the oldest `row_count` records."""
         later_rows = split_buffer(self._buffer, row_count * ROW_BYTES)

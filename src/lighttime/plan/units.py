@@ -178,5 +178,9 @@ def describe_duration(duration: float) -> str:
     return _format_rounded(duration, _DURATION_SCALES) if duration else "0 s"
 
 
+def describe_rate(rate: float) -> str:
+    return _format_rounded(rate, _RATE_SCALES) if rate else "0 bit/s"
+
+
 def describe_size(size: float) -> str:
     return "unlimited" if size >= UNLIMITED else _format_rounded(size, _SIZE_SCALES)

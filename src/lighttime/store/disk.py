@@ -242,6 +242,9 @@ class DiskStore:
         self._writer.clear_notification()
         return self._writer.durable_ticket
 
+    def peek_tickets(self) -> tuple[int, int]:
+        return self._writer.durable_ticket, self._writer.issued_ticket
+
     def get_servable_frame(self) -> FrameId:
         return self._writer.get_servable_frame()
 

@@ -78,6 +78,9 @@ class Store(Protocol):
     def get_durable_ticket(self) -> int:
         """Return the latest durable ticket (0 if none) and clear the notification descriptor."""
 
+    def peek_tickets(self) -> tuple[int, int]:
+        """Return the latest durable ticket and the latest ticket; a notification stays pending."""
+
     def get_servable_frame(self) -> FrameId:
         """Return the last durable frame if every later recovery must have it, else `NO_FRAME`."""
 

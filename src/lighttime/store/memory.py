@@ -90,6 +90,9 @@ class MemoryStore:
     def get_durable_ticket(self) -> int:
         return self._durable_ticket
 
+    def peek_tickets(self) -> tuple[int, int]:
+        return self._durable_ticket, self._get_issued_ticket()
+
     def get_servable_frame(self) -> FrameId:
         return NO_FRAME
 

@@ -102,7 +102,9 @@ def _build_time_chart(
     return Chart(title, data, layout, caption, has_time_axis=True)
 
 
-def build_delivery_chart(run: FinishedRun, scale: TimeScale, bound: int, caption: str) -> Chart:
+def build_delivery_chart(
+    run: FinishedRun, scale: TimeScale, bound: int | None, caption: str
+) -> Chart:
     grid = _create_grid(scale.end)
     x = scale.convert_times(grid)
     delivered = _accumulate_sizes(run, schema.DELIVER, grid)
@@ -115,7 +117,7 @@ def build_delivery_chart(run: FinishedRun, scale: TimeScale, bound: int, caption
     for name, color, outcomes in _FAILURE_SERIES:
         if len(ranges := undelivered[np.isin(undelivered.outcome, outcomes)]):
             data.append(_build_line(name, x, _accumulate_failures(ranges, grid), color))
-    if run.plan.flows:
+    if run.plan.flows and bound is not None:
         client_flows = (flow for flow in run.summary.flows if flow.stream >= len(run.plan.flows))
         if client_size := sum(flow.bytes.offered for flow in client_flows):
             caption += f" The line adds the {describe_size(client_size)} that clients offered."

@@ -344,6 +344,11 @@ def _poll_latest_epoch(
 
 def get_run_status(run_directory: Path) -> RunStatus:
     """Ask the run's hosts directly, so that no launcher is needed."""
+    return poll_run(run_directory)[1]
+
+
+def poll_run(run_directory: Path) -> tuple[Manifest, RunStatus, list[HostStatus]]:
+    """Return the manifest of the latest epoch, the run's status, and those of its hosts."""
     read_manifest(run_directory)
     has_launcher = is_file_locked(get_lock_path(run_directory, "launcher"))
     is_deploying = is_file_locked(get_lock_path(run_directory, "deployment"))
@@ -362,7 +367,7 @@ def get_run_status(run_directory: Path) -> RunStatus:
         # The hosts learn of an epoch before its launcher writes it to `run.json`.
         if failure and not is_file_locked(get_lock_path(run_directory, "deployment")):
             if read_manifest(run_directory) != stored_manifest:  # by a launcher of this directory
-                return get_run_status(run_directory)
+                return poll_run(run_directory)
             manifest = msgspec.structs.replace(manifest, failure=failure)
     status = build_run_status(
         run_directory, manifest, statuses, has_launcher=has_launcher, is_inspected=not is_deploying
@@ -370,9 +375,9 @@ def get_run_status(run_directory: Path) -> RunStatus:
     if manifest.is_audited:  # a node that was restarted after it had closed reports no deliveries
         with contextlib.suppress(InputError):
             summary = read_summary(run_directory)
-            return msgspec.structs.replace(
+            status = msgspec.structs.replace(
                 status,
                 delivered_bundles=summary.bundles.delivered,
                 delivered_bytes=summary.bytes.delivered,
             )
-    return status
+    return manifest, status, statuses

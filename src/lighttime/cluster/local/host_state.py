@@ -35,8 +35,8 @@ STATUS_EARLY_EXIT_COUNT: Final = STATUS_ERROR_COUNT + 2
 STATUS_EXIT_CAUSE: Final = STATUS_ERROR_COUNT + 3
 STATUS_FORK_TIME: Final = STATUS_ERROR_COUNT + 4  # `time.monotonic_ns()`; in a backoff, its end
 # Raise it when a build has other shared memory or messages than one with the same version number.
-_RUNTIME_REVISION: Final = 7
-_ROW_WIDTH: Final = context.STATUS_WIDTH + 8
+_RUNTIME_REVISION: Final = 8
+_ROW_WIDTH: Final = 24  # in all releases, so that any of them can read the first columns
 _SHARED_MEMORY_DIRECTORY: Final = "/dev/shm"
 _PROGRESS_FIELDS: Final = ("plan_time", "delivered_count", "delivered_bytes", "stored_bytes")
 CONTROL_DIRECTORY_NAME: Final = "control"

@@ -18,6 +18,7 @@ from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
 from lighttime.cluster.local.inventory import read_inventory
 from lighttime.cluster.local.mirroring import read_mirror_statuses
+from lighttime.cluster.local.observation import export_live_ledgers, sample_nodes
 from lighttime.cluster.local.process_lock import (
     ProcessLock,
     get_process_state,
@@ -46,6 +47,7 @@ from lighttime.emulator.context import (
     STATUS_STEP_COUNT,
     STATUS_WALL_ORIGIN,
 )
+from lighttime.emulator.samples import NodeSample
 from lighttime.migrations.host_files import migrate_host_files
 from lighttime.plan.file_system import sync_path, sync_tree
 from lighttime.scenario.commands import read_command_log
@@ -133,6 +135,12 @@ class LocalHost:
 
     def collect_stacks(self) -> str:
         return collect_stacks(self.state)
+
+    def sample_nodes(self) -> list[NodeSample]:
+        return sample_nodes(self.state)
+
+    def collect_live_ledgers(self, directory: Path) -> None:
+        export_live_ledgers(self.state, directory)
 
     def install_assignment(self, assignment: Assignment) -> None:
         with self.lock:

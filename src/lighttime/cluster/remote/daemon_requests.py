@@ -5,6 +5,7 @@ import os
 import select
 import shutil
 import signal
+import tempfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
@@ -142,6 +143,8 @@ class RequestServer:
                 if session.send_result(lambda: self._get_run(run_id).state.run_id):
                     directory = self._get_run(run_id).state.input_directory
                     messages.send_files(session.connection, directory, directory.iterdir())
+            case messages.CollectLiveLedgers(run_id):
+                self._send_live_ledgers(session, run_id)
             case (
                 messages.CollectResults(run_id)
                 | messages.CollectOpenLedgers(run_id)
@@ -183,6 +186,8 @@ class RequestServer:
                 return self._has_damaged_input(run_id)
             case messages.CollectStacks(run_id):
                 return self._get_run(run_id).collect_stacks()
+            case messages.SampleNodes(run_id):
+                return self._get_run(run_id).sample_nodes()
             case messages.InstallAssignment(run_id, assignment):
                 self._get_run(run_id).install_assignment(assignment)
                 if assignment.layout.base_epoch_id:  # its proposer may not live to start it
@@ -233,6 +238,12 @@ class RequestServer:
             if isinstance(request, messages.CollectOpenLedgers):
                 return list(state.ledger_directory.glob("*.parquet"))
             return state.write_end_of_run(partial(list_result_files, state))
+
+    def _send_live_ledgers(self, session: _Session, run_id: str) -> None:
+        with tempfile.TemporaryDirectory(prefix="lighttime-", ignore_cleanup_errors=True) as name:
+            directory = Path(name)
+            if session.send_result(lambda: self._get_run(run_id).collect_live_ledgers(directory)):
+                messages.send_files(session.connection, directory, directory.iterdir())
 
     def _assign_collector(self, host: LocalHost, collector_id: str) -> bool:
         path = host.state.collector_path

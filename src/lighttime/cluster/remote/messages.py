@@ -23,7 +23,7 @@ from lighttime.store.payload_ranges import read_payload_ranges
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 10
+PROTOCOL_VERSION: Final = 11
 HEARTBEAT_INTERVAL_S: Final = 0.5
 TRIAL_RESULT_NAME: Final = "result"
 _CHUNK_SIZE: Final = 1 << 20
@@ -122,6 +122,14 @@ class CollectStacks(RunRequest, frozen=True):
     """The reply is the text of `stack_dumps.collect_stacks`."""
 
 
+class SampleNodes(RunRequest, frozen=True):
+    """The reply is a list of `samples.NodeSample`."""
+
+
+class CollectLiveLedgers(RunRequest, frozen=True):
+    """The files of `observation.export_live_ledgers` follow the reply."""
+
+
 class UploadInput(RunRequest, frozen=True):
     """The files of RUN/input follow."""
 
@@ -204,6 +212,8 @@ AnyRequest = (
     | GetInventory
     | ListReplicas
     | CollectStacks
+    | SampleNodes
+    | CollectLiveLedgers
     | UploadInput
     | CheckInput
     | DownloadInput

@@ -21,6 +21,7 @@ from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote import messages
+from lighttime.emulator.samples import NodeSample
 from lighttime.plan.file_system import MAX_NAME_SIZE, shorten_name
 from lighttime.store.layout import encode_file_name
 from lighttime.transport.blocking import BlockingConnection, open_connection
@@ -176,6 +177,15 @@ class RemoteHost(DaemonClient):
     def collect_stacks(self) -> str:
         reply = self.send_request(messages.CollectStacks(self._run_id))
         return msgspec.msgpack.decode(reply, type=str)
+
+    def sample_nodes(self) -> list[NodeSample]:
+        reply = self.send_request(messages.SampleNodes(self._run_id), timeout=STATUS_TIMEOUT_S)
+        return msgspec.msgpack.decode(reply, type=list[NodeSample])
+
+    def collect_live_ledgers(self, directory: Path) -> None:
+        self.send_request(messages.CollectLiveLedgers(self._run_id))
+        with self._use_connection() as connection:
+            messages.receive_files(connection, directory, sync=False)
 
     def has_damaged_input(self) -> bool:
         reply = self.send_request(messages.CheckInput(self._run_id))

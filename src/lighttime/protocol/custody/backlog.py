@@ -70,6 +70,9 @@ class BacklogSlice(Holding):
         self.record_recovery(0, bundle_range.count, bundle_range.depth)
         return bundle_range
 
+    def measure_payloads(self, first: int, count: int) -> int:
+        return int(self._columns[2, first : first + count].sum())
+
     def expand_ranges(self) -> bool:
         ranges = self._replace_placeholders()
         if self.deadline > self._context.now:

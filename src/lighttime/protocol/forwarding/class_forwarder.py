@@ -103,6 +103,10 @@ class ClassForwarder(Forwarder):
             else:
                 self.submit_range(bundle_range, reason)
 
+    def is_deferred(self, bundle_range: BundleRange) -> bool:
+        """Return whether `bundle_range` awaits the search that `submit_received` has deferred."""
+        return bundle_range.owner is self._deferred
+
     def drain_work(self) -> None:
         context, schedule = self.context, self._schedule
         if self._deferral_end <= context.now:

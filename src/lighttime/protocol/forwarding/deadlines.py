@@ -24,7 +24,7 @@ class DeadlineTable:
         holding = bundle_range.holding
         if not self.has_stream(holding.stream):
             return 0
-        deadline = self._get_deadline(holding.stream, bundle_range.get_sequence())
+        deadline = self.get_deadline(holding.stream, bundle_range.get_sequence())
         lead_time = holding.first_expiry - holding.header.origin - deadline
         if lead_time <= 0 or bundle_range.expiry - lead_time >= self._plan_end:
             return 0
@@ -39,14 +39,14 @@ class DeadlineTable:
         count = bundle_range.count_submissions()
         parts = [bundle_range]
         if count > 1 and self.has_stream(holding.stream) and (holding.is_fragment or holding.table):
-            deadline = self._get_deadline(holding.stream, first)
+            deadline = self.get_deadline(holding.stream, first)
             for sequence in range(first + 1, first + count):
-                previous, deadline = deadline, self._get_deadline(holding.stream, sequence)
+                previous, deadline = deadline, self.get_deadline(holding.stream, sequence)
                 if holding.is_fragment or deadline != previous:
                     parts.append(parts[-1].split(sequence - parts[-1].first))
         return parts
 
-    def _get_deadline(self, stream: int, sequence: int) -> int:
+    def get_deadline(self, stream: int, sequence: int) -> int:
         """Return the latency that the submission may have."""
         flow = self._plan.flows[stream]
         if flow.submissions is None or flow.submissions.deadlines is None:
