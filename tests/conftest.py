@@ -1,4 +1,5 @@
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -75,3 +76,14 @@ def pytest_xdist_setupnodes(config):
 def pytest_collection_modifyitems(items):
     """Start the longest tests first, so that no worker finishes alone."""
     items.sort(key=lambda item: item.path.parent.name != "verification")
+
+
+@pytest.fixture(scope="module")
+def browser():
+    from playwright.sync_api import sync_playwright  # `make test-lowest` lacks it
+
+    paths = map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))
+    if (path := next(filter(None, paths), None)) is None:
+        pytest.skip("Chromium is not installed")
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=path, args=["--disable-gpu"])

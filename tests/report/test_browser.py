@@ -2,11 +2,9 @@
 
 import contextlib
 import shlex
-import shutil
 from dataclasses import replace
 
 import pytest
-from playwright.sync_api import sync_playwright
 
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.report.comparison_page import build_comparison_page
@@ -22,15 +20,6 @@ MARKUP_NODES = ("<!--<script>", "<b>%{x}&amp;</b>", "<a href='#x'>a</a>")
 MARKUP_NAME = '</script></title><img src=x onerror="window.injected=1">\'$(id) {{7*7}}'
 MARKUP_DIRECTORY = "<i>run&lt;"
 GET_TIME_RANGES = "timeCharts.map(getTimeRange)"
-
-
-@pytest.fixture(scope="module")
-def browser():
-    paths = map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))
-    if (path := next(filter(None, paths), None)) is None:
-        pytest.skip("Chromium is not installed")
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path, args=["--disable-gpu"])
 
 
 @contextlib.contextmanager

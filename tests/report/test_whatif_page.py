@@ -1,7 +1,6 @@
 """Opens the page of `lighttime whatif` in Chromium."""
 
 from lighttime.tuner.whatif.page import build_page
-from tests.report.test_browser import browser as browser
 from tests.report.test_browser import open_report
 from tests.support.whatif import OPTIONS, build_rover_scenario, compare_inline
 

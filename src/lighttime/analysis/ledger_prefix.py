@@ -49,11 +49,16 @@ class RunPrefix(FinishedRun):
         RecordedRun.__init__(self, directory, time)
         for violation in self.summary.violations:
             if violation.promise == "evidence":
-                raise InputError(f"cannot read the run's ledgers: {violation.examples[0]}")
+                problem = "; ".join([violation.description, *violation.examples[:1]])
+                raise InputError(f"cannot read the run's ledgers: {problem}")
 
     @property
     def reached_time(self) -> int:
         return self.end_time
+
+
+def _build_row(*values: int) -> Row:
+    return [*values] + [0] * (schema.ROW_WIDTH - len(values))
 
 
 def _list_offers(plan: Plan, unrecorded: UnrecordedRange, time: int) -> Iterator[Row]:
@@ -92,23 +97,27 @@ def cut_ledger(
     """
     start_time = min([time, *view_rows(b"".join(buffered.parts))[:, 0].tolist()])
     recent = bytearray()  # from the first row at `start_time` on
+    last_kind = 0
     for chunk in stored_chunks:
         is_recent = view_rows(chunk)[:, 0] >= start_time
         size = 0 if recent else int(np.append(is_recent, True).argmax()) * schema.ROW_BYTES
+        last_kind = view_rows(chunk[:size])[-1, 1] if size else last_kind
         yield chunk[:size]
         recent += chunk[size:]
     recent += b"".join(part for part in buffered.parts if part not in recent)
     rows = view_rows(bytes(recent))
-    yield rows[rows[:, 0] < time].tobytes()
+    earlier_rows = rows[rows[:, 0] < time]
+    last_kind = earlier_rows[-1, 1] if len(earlier_rows) else last_kind
+    yield earlier_rows.tobytes()
     offers = chain(
         rows[(rows[:, 0] >= time) & np.isin(rows[:, 1], _OFFER_KINDS)].tolist(),
         *(_list_offers(plan, item, time) for item in buffered.unrecorded_ranges),
     )
     # The store may have recorded any leading part of `unrecorded_ranges` since.
     last_rows = list(_clip_offers(offers, time))
-    last_rows += [
-        [time, kind] + [0] * (schema.ROW_WIDTH - 2) for kind in (schema.COMMIT, schema.END)
-    ]
+    if last_kind == schema.CRASH:  # as at a stop, the node restarts to end its ledger
+        last_rows.insert(0, _build_row(time, schema.RESTART, 0, 1))
+    last_rows += [_build_row(time, schema.COMMIT), _build_row(time, schema.END)]
     yield np.array(last_rows, "<i8").tobytes()
 
 

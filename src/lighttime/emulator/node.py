@@ -123,6 +123,10 @@ class EmulatedNode(ChannelOutput):
         self._traffic = Traffic(self.agent, self.payloads)
         self._schedule_timeline()
 
+    @property
+    def traffic(self) -> Traffic:
+        return self._traffic
+
     def load_timeline(self, timeline: Timeline) -> None:
         """Continue as if the run had always had `timeline`. Call this between events.
 

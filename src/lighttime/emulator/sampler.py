@@ -38,7 +38,7 @@ def _measure_payloads(flow: Flow, first: int, count: int) -> int:
 def take_sample(node: EmulatedNode, time: int) -> NodeSample:
     """`node` has no event left before `time`."""
     totals = StoredTotals(node.agent, time)
-    unrecorded_ranges, used_size = node._traffic.preview_decisions(time - 1, not node.has_started)
+    unrecorded_ranges, used_size = node.traffic.preview_decisions(time - 1, not node.has_started)
     unrouted_sizes = [0] * len(PRIORITY_NAMES)
     for stream, first, count, outcome in unrecorded_ranges:
         if outcome == ACCEPTED:
@@ -64,7 +64,7 @@ def capture_rows(node: EmulatedNode, time: int) -> BufferedRows:
     """`node` has no event left before `time`."""
     rows = node.context.ledger.peek_rows()
     size = node.committer.count_committed_rows() * ROW_BYTES
-    unrecorded_ranges = node._traffic.preview_decisions(time - 1, not node.has_started)[0]
+    unrecorded_ranges = node.traffic.preview_decisions(time - 1, not node.has_started)[0]
     return BufferedRows(monotonic_ns(), time, [rows[:size], rows[size:]], unrecorded_ranges)
 
 

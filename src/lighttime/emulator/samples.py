@@ -77,7 +77,7 @@ def write_sample(runtime_directory: Path, sample: NodeSample) -> None:
 
 def read_samples(runtime_directory: Path) -> list[NodeSample]:
     """Return each node's latest sample. A read that overlaps a write is repeated once."""
-    samples = {}
+    samples: dict[int, NodeSample] = {}
     for _ in range(2):
         content = (runtime_directory / _SAMPLES_NAME).read_bytes()
         for node in set(range(len(content) // _SLOT_SIZE)) - samples.keys():

@@ -1,0 +1,135 @@
+"""Samples and ledger prefixes of in-process nodes, against the ledgers of complete runs."""
+
+import msgspec
+import numpy as np
+import pytest
+import zstandard
+
+from lighttime.analysis.backlog import find_backlog
+from lighttime.analysis.ledger_prefix import open_prefix
+from lighttime.analysis.report.prefix_page import build_prefix_page
+from lighttime.emulator import samples
+from lighttime.emulator.in_process import Simulation
+from lighttime.emulator.sampler import capture_rows, take_sample
+from lighttime.ledger import schema
+from lighttime.ledger.columns import view_rows
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER, SECOND
+from lighttime.protocol import stored_totals
+from lighttime.scenario.resolve import build_run_config
+from lighttime.watch.tables import sum_backlog
+from tests.support.finished_runs import create_run
+from tests.support.observed_runs import make_busy_scenario, sum_held_sizes
+
+TIMES = [seconds * SECOND + 1234 for seconds in (100, 700, 1300, 2300, 2900, 3300, 5000, 6350)]
+
+
+def make_run_config(**options):
+    return build_run_config(make_busy_scenario(**options), payload_mode="virtual")
+
+
+def replay_until(run_config, time):
+    simulation = Simulation(run_config)
+    simulation.run_until(time - 1)
+    return simulation
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory):
+    return create_run(tmp_path_factory.mktemp("run"), make_run_config())
+
+
+def test_observations_do_not_change_a_run(run):
+    observed = Simulation(run.run_config)
+    for time in range(SECOND, 8000 * SECOND, 13 * SECOND + 7):
+        observed.run_until(time - 1)
+        for node in observed.nodes:
+            take_sample(node, time)
+            capture_rows(node, time)
+    assert observed.close() == replay_until(run.run_config, time).close()
+
+
+@pytest.mark.parametrize("time", TIMES)
+def test_a_sample_equals_what_a_stop_records(run, time):
+    simulation = replay_until(run.run_config, time)
+    taken = [take_sample(node, time) for node in simulation.nodes]
+    assert [s.is_down for s in taken] == [False, False, False, 2500 < time / SECOND < 3200]
+    for sample, rows in zip(taken, map(view_rows, simulation.close()), strict=True):
+        if sample.is_down:
+            continue
+        held = rows[rows[:, 1] == schema.HELD]
+        expected = sum_held_sizes(run.plan, held[:, [2, 4, 6, 8]].tolist())
+        for priority, sizes in enumerate(sum_backlog([sample])):
+            assert sizes.sum() == sum(expected[priority, state] for state in range(6))
+            if not any(sample.unrouted_sizes):  # the stop routes those
+                assert sizes[:-1].tolist() == [expected[priority, state] for state in range(6)]
+        reserved_size = rows[rows[:, 1] == schema.RESERVE][:, 4].sum()
+        charge = held[:, 4] @ (held[:, 6] + BUNDLE_STORAGE_OVERHEAD)
+        assert sample.used_size == charge + reserved_size
+
+
+@pytest.mark.parametrize("algorithm", ["balanced", "sabr"])
+def test_the_deadlines_at_risk_are_those_that_are_missed(tmp_path, algorithm):
+    run_config = make_run_config(faults=[], crashes=[], settings=[f"routing.algorithm={algorithm}"])
+    deliveries = create_run(tmp_path, run_config).read_records(schema.DELIVER, 2)
+    flow, deliveries = run_config.plan.flows[0], deliveries[deliveries.stream == 0]
+    arrivals = np.full(999, NEVER)
+    for first, count, time in zip(deliveries.first, deliveries.count, deliveries.time, strict=True):
+        arrivals[first : first + count] = time
+    deadlines = flow.get_times(np.arange(999)) + flow.deadline
+    reasons = set()
+    for time in (seconds * SECOND for seconds in (100, 590, 1400, 2000)):
+        nodes = replay_until(run_config, time).nodes
+        risks = [
+            risk for node in nodes for risk in take_sample(node, time).risks if not risk.stream
+        ]
+        is_late = (arrivals > deadlines) & (arrivals > time) & (deadlines - flow.deadline < time)
+        assert sum(risk.size for risk in risks) == is_late.sum() * flow.size > 0
+        earliest = min(risks, key=lambda risk: risk.deadline)
+        assert (earliest.sequence, earliest.deadline) == (is_late.argmax(), deadlines[is_late][0])
+        assert (earliest.reason == stored_totals.RISK_PASSED) == (earliest.deadline < time)
+        reasons.add(earliest.reason)
+    assert len(reasons) > 1
+
+
+@pytest.mark.parametrize("read_delay", [0, 600 * SECOND])
+@pytest.mark.parametrize("time", TIMES[1:7])
+def test_a_prefix_has_the_backlog_and_deliveries_of_the_final_ledger(
+    run, tmp_path, time, read_delay
+):
+    """The nodes answer at different times, and their stores are read `read_delay` later."""
+    simulation = Simulation(run.run_config)
+    for node in range(4):
+        capture_time = time + node * 90 * SECOND
+        simulation.run_until(capture_time - 1)
+        rows = capture_rows(simulation.nodes[node], capture_time)
+        samples.get_buffered_rows_path(tmp_path, node).write_bytes(msgspec.msgpack.encode(rows))
+    simulation.run_until(capture_time + read_delay)
+    for node, store in enumerate(simulation.stores):
+        data = zstandard.compress(store.get_ledger_rows())
+        samples.get_stored_rows_path(tmp_path, node).write_bytes(data)
+    prefix = open_prefix(run.directory, tmp_path)
+    assert prefix.end_time == time
+    assert find_backlog(prefix, time).rows.equals(find_backlog(run, time).rows)
+    for node in range(4):
+        for kind in (schema.STORE, schema.RELEASE, schema.TRANSMIT, schema.DELIVER):
+            times = run.read_records(kind, node).time
+            assert prefix.read_records(kind, node).time.tolist() == times[times < time].tolist()
+    offered_counts = [flow.count_submissions(time) for flow in run.plan.flows]
+    assert [flow.bundles.offered for flow in prefix.summary.flows] == offered_counts
+    assert build_prefix_page(prefix).verdict.startswith("RUN IN PROGRESS, NOT AUDITED.")
+
+
+def test_the_largest_sample_fits_its_slot_and_a_torn_one_is_ignored(tmp_path):
+    risks = [samples.RiskSample(*[-NEVER] * 6)] * samples.MAX_RISK_COUNT
+    written = [
+        samples.NodeSample(
+            node, NEVER, False, NEVER, [NEVER] * 18, [NEVER] * 3, risks, NEVER, NEVER
+        )
+        for node in (3, 2, 0)
+    ]
+    for sample in written:
+        samples.write_sample(tmp_path, sample)
+    with (tmp_path / "samples").open("r+b") as file:
+        file.seek(20)
+        file.write(b"7")
+    assert sorted(samples.read_samples(tmp_path), key=lambda s: -s.node) == written[:2]
