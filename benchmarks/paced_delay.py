@@ -1,26 +1,30 @@
 """Wall-clock error of the deep-space delays of a paced run, by default of Halcyon.
 
     python benchmarks/paced_delay.py [--speed 60] [--seconds 180] [--scenario PATH] [--kill]
-        [RUN OPTIONS]
+        [--watch] [RUN OPTIONS]
 
 This process is the outside observer. It times expedited probes across open deep-space hops with its
 own clock, from the call of `submit` to the return of `receive`, and compares that with the planned
 light time. The error therefore includes admission, `processing_delay` and all fsyncs. The figures
 of the run's own summary follow. `--kill` kills the node with the most CPU time halfway through the
-probes, and times a submission to it.
+probes, and times a submission to it. `--watch` runs `lighttime watch` meanwhile, and reads its page
+as a browser does.
 """
 
 import argparse
+import json
 import os
 import signal
+import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
+from urllib.request import urlopen
 
 import numpy as np
-from client_api import start_run
+from client_api import COMMAND, start_run
 
 from lighttime.analysis.summary import read_summary
 from lighttime.client import Client
@@ -97,6 +101,31 @@ def kill_busiest_node(client: Client, delay_seconds: float) -> None:
     print(f"{node.name} was killed, and answered after {time.monotonic() - start_time:.2f} s")
 
 
+def watch_page(run_directory: Path, deadline: float) -> None:
+    command = [*COMMAND, "watch", str(run_directory)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            url = process.stdout.readline().split()[1].replace("/?", "/state?")
+            start_time, start_ticks = time.monotonic(), read_cpu_ticks(process.pid)
+            poll_times, notice_count = set(), 0
+            while time.monotonic() < deadline:
+                with urlopen(url) as response:
+                    state = json.load(response)
+                if not poll_times or time.monotonic() - state["age_s"] > max(poll_times) + 0.5:
+                    poll_times.add(time.monotonic() - state["age_s"])
+                    notice_count += bool(state["view"]["notices"])
+                time.sleep(0.25)
+            cpu_seconds = (read_cpu_ticks(process.pid) - start_ticks) / os.sysconf("SC_CLK_TCK")
+        finally:
+            process.terminate()
+    periods = np.diff(sorted(poll_times))
+    print(
+        f"watch: {len(poll_times)} updates, {notice_count} with a notice; period p50 "
+        f"{np.median(periods):.2f}, max {periods.max():.2f} s; "
+        f"{cpu_seconds / (time.monotonic() - start_time):.0%} of a core"
+    )
+
+
 def print_errors(label: str, count: int, p50: float, p99: float, maximum: float) -> None:
     print(f"{label}: {count} delays, error p50 {p50:.3%}, p99 {p99:.3%}, max {maximum:.3%}")
 
@@ -110,15 +139,16 @@ def report_delays(directory: Path, options: argparse.Namespace, run_options: lis
     max_delay = int(plan.contacts.delay.max()) / SECOND / speed
     with (
         start_run(directory, scenario, speed, run_options) as client,
-        ThreadPoolExecutor(len(nodes) + 1) as pool,
+        ThreadPoolExecutor(len(nodes) + 2) as pool,
     ):
         deadline = time.monotonic() + seconds + DRAIN_DELAY_COUNT * max_delay
         futures = [pool.submit(receive_probes, client, node.name, deadline) for node in nodes]
         kill = pool.submit(kill_busiest_node, client, seconds / 2) if options.kill else None
+        watch = pool.submit(watch_page, directory / "run", deadline) if options.watch else None
         probes = send_probes(client, scenario, speed, seconds)
         arrivals = [item for future in futures for item in future.result().items()]
-        if kill is not None:
-            kill.result()
+        for future in filter(None, (kill, watch)):
+            future.result()
     p50, p99, maximum = np.percentile([probe[2] for probe in probes], [50, 99, 100]) * 1000
     print(f"submit latency: p50 {p50:.1f}, p99 {p99:.1f}, max {maximum:.1f} ms")
     errors = np.abs([(end - probes[index][0]) / probes[index][1] - 1 for index, end in arrivals])
@@ -136,5 +166,6 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=180, help="wall time with probes")
     parser.add_argument("--scenario", type=Path)
     parser.add_argument("--kill", action="store_true")
+    parser.add_argument("--watch", action="store_true")
     with tempfile.TemporaryDirectory() as temporary_directory:
         report_delays(Path(temporary_directory), *parser.parse_known_args())

@@ -12,14 +12,16 @@ from tests.support.scenarios import (
 )
 
 
-def make_busy_scenario(names=("rover", "relay", "earth", "lander"), flow="alarm", **options):
+def make_busy_scenario(
+    names=("rover", "relay", "earth", "lander"), flow="alarm", end=100_000, **options
+):
     """The lander is full and rarely in contact, and `flow` cannot always meet its deadline."""
     rover, relay, earth, lander = names
-    contacts = make_bidirectional_contacts(rover, relay, 0, 100_000, 1e5, 1)
-    for start in range(600, 100_000, 1500):
+    contacts = make_bidirectional_contacts(rover, relay, 0, end, 1e5, 1)
+    for start in range(600, end, 1500):
         contacts += make_bidirectional_contacts(relay, earth, start, start + 500, 1e5, 40, 0.01)
         contacts += make_bidirectional_contacts(lander, relay, 3 * start, 3 * start + 100, 1e5, 1)
-    listed = [(time, 300 + time % 700) for time in range(3, 30_000, 17)]
+    listed = [(time, 300 + time % 700) for time in range(3, min(end, 30_000), 17)]
     flows = [
         make_flow(
             rover, earth, name=flow, count=999, interval=47, priority=EXPEDITED, deadline=400
@@ -35,7 +37,7 @@ def make_busy_scenario(names=("rover", "relay", "earth", "lander"), flow="alarm"
     } | options
     storage = {lander: 300_000, relay: 1_000_000}
     return make_scenario(
-        [c for c in contacts if c[3] < 100_001], flows, storage=storage, end=100_000, **options
+        [c for c in contacts if c[3] <= end], flows, storage=storage, end=end, **options
     )
 
 

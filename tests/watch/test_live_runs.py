@@ -17,7 +17,7 @@ import pytest
 import lighttime
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.ledger import schema
-from lighttime.plan.constants import PRIORITY_NAMES
+from lighttime.plan.constants import PRIORITY_NAMES, SECOND
 from lighttime.plan.units import describe_size
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.watch.server import TOKEN_PATH
@@ -80,9 +80,7 @@ def wait_for_settled_view(url):
 
     def is_settled(view):
         time_text = view["metrics"][0]["value"]
-        return "paused" in view["verdict"] and view["subtitle"].endswith(
-            f"{time_text} to {time_text}"
-        )
+        return "paused" in view["verdict"] and (f"{time_text} to {time_text}" in view["subtitle"])
 
     wait_for_view(url, is_settled)
     start_time = time.monotonic()  # the times are rounded to seconds
@@ -173,7 +171,7 @@ def test_the_page_follows_a_run_with_markup_in_its_names(browser, tmp_path):
 
 
 def test_the_server_needs_its_token_and_a_loopback_name(tmp_path):
-    scenario = make_busy_scenario()
+    scenario = make_busy_scenario(end=5000)
     run = lighttime.run_scenario(scenario, tmp_path / "run", in_process=True, payload="virtual")
     path = run.directory / TOKEN_PATH
     with lighttime.watch_run(run.directory) as watcher:
@@ -214,10 +212,16 @@ def test_a_run_on_two_hosts_is_watched_and_reported(tmp_path):
             assert "NOT AUDITED" in output
             time_text = re.search(r'start = "(.*?)"', output)[1]
             assert "only reached" in testbed.run_command(*arguments, "1d", expected_status=2)
-            pause_after(directory, 0)
+            pause_time = pause_after(directory, 0)
             assert "report-in-progress.html" in testbed.run_command("report", "run")
             page = (directory / "report-in-progress.html").read_text()
             assert "RUN IN PROGRESS" in page and "Audit passed" not in page
+            (tmp_path / "options.toml").write_text('[[options]]\nname = "do-nothing"\n')
+            parameters = lighttime.WhatIfOptions("now", 1, job_count=1)
+            result = lighttime.compare_options(
+                directory, tmp_path / "options.toml", tmp_path / "whatif", parameters
+            )
+            assert result.summary.at_s == pause_time // SECOND
             assert not {"summary.json", "ledger", "report.html"} & set(os.listdir(directory))
 
             daemons["b"].command.process.send_signal(signal.SIGSTOP)

@@ -19,12 +19,18 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.watch.tables import sum_backlog
 from tests.support.finished_runs import create_run
 from tests.support.observed_runs import make_busy_scenario, sum_held_sizes
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_scenario,
+)
 
 TIMES = [seconds * SECOND + 1234 for seconds in (100, 700, 1300, 2300, 2900, 3300, 5000, 6350)]
 
 
 def make_run_config(**options):
-    return build_run_config(make_busy_scenario(**options), payload_mode="virtual")
+    return build_run_config(make_busy_scenario(end=9000, **options), payload_mode="virtual")
 
 
 def replay_until(run_config, time):
@@ -82,6 +88,7 @@ def test_the_deadlines_at_risk_are_those_that_are_missed(tmp_path, algorithm):
         risks = [
             risk for node in nodes for risk in take_sample(node, time).risks if not risk.stream
         ]
+        risks = [risk for risk in risks if risk.reason != stored_totals.RISK_UNCONFIRMED]
         is_late = (arrivals > deadlines) & (arrivals > time) & (deadlines - flow.deadline < time)
         assert sum(risk.size for risk in risks) == is_late.sum() * flow.size > 0
         earliest = min(risks, key=lambda risk: risk.deadline)
@@ -89,6 +96,17 @@ def test_the_deadlines_at_risk_are_those_that_are_missed(tmp_path, algorithm):
         assert (earliest.reason == stored_totals.RISK_PASSED) == (earliest.deadline < time)
         reasons.add(earliest.reason)
     assert len(reasons) > 1
+
+
+def test_bundles_that_were_sent_into_an_outage_are_at_risk_once_the_pass_ends():
+    contacts = make_bidirectional_contacts("a", "b", 0, 100, 1e6, 60)
+    contacts += make_bidirectional_contacts("a", "b", 1000, 1100, 1e6, 60)
+    flows = [make_flow("a", "b", deadline=deadline) for deadline in (500, 1061)]
+    scenario = make_scenario(contacts, flows, faults=[make_fault("a", "b", 0, 100)])
+    for seconds, expected in ((99, []), (101, [(0, 1000, stored_totals.RISK_UNCONFIRMED)])):
+        node = replay_until(build_run_config(scenario), seconds * SECOND).nodes[0]
+        risks = take_sample(node, seconds * SECOND).risks
+        assert [(risk.stream, risk.size, risk.reason) for risk in risks] == expected
 
 
 @pytest.mark.parametrize("read_delay", [0, 600 * SECOND])
@@ -123,7 +141,7 @@ def test_the_largest_sample_fits_its_slot_and_a_torn_one_is_ignored(tmp_path):
     risks = [samples.RiskSample(*[-NEVER] * 6)] * samples.MAX_RISK_COUNT
     written = [
         samples.NodeSample(
-            node, NEVER, False, NEVER, [NEVER] * 18, [NEVER] * 3, risks, NEVER, NEVER
+            node, NEVER, False, NEVER, [NEVER] * 18, [NEVER] * 3, risks, NEVER, NEVER, NEVER
         )
         for node in (3, 2, 0)
     ]

@@ -27,7 +27,7 @@ def passes_command(
     ] = None,
     at: Annotated[
         str | None,
-        typer.Option(metavar="T", help="The present, as a date or a duration (default: 0)."),
+        typer.Option(metavar="T", help="The present: a date, a duration or now (default: 0)."),
     ] = None,
     seed_count: Annotated[
         int, typer.Option("--seeds", min=1, max=MAX_SEED_COUNT, help="Unseen samples per result.")

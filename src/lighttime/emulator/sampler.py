@@ -1,7 +1,6 @@
 """Answers the requests of `watch` and of a live `report` in a node, without changing its state."""
 
 import contextlib
-from operator import attrgetter
 from time import monotonic_ns
 from typing import Final
 
@@ -16,13 +15,14 @@ from lighttime.emulator.samples import (
     NodeSample,
     RiskSample,
     get_buffered_rows_path,
+    rank_risk,
     write_sample,
 )
 from lighttime.ledger.schema import ROW_BYTES
 from lighttime.plan.constants import MILLISECOND, PRIORITY_NAMES
 from lighttime.plan.file_system import replace_file
 from lighttime.plan.model import Flow
-from lighttime.protocol.stored_totals import StoredTotals
+from lighttime.protocol.stored_totals import RISK_UNCONFIRMED, StoredTotals
 from lighttime.store.interface import Store
 
 # However many observers a run has, a node spends at most 1/n of its time on samples.
@@ -44,7 +44,7 @@ def take_sample(node: EmulatedNode, time: int) -> NodeSample:
         if outcome == ACCEPTED:
             flow = node.context.plan.flows[stream]
             unrouted_sizes[flow.priority] += _measure_payloads(flow, first, count)
-    risks = sorted(totals.risks.values(), key=attrgetter("deadline"))
+    risks = sorted(totals.risks.values(), key=lambda risk: rank_risk(risk.reason, risk.deadline))
     return NodeSample(
         node=node.index,
         plan_time=time,
@@ -56,7 +56,8 @@ def take_sample(node: EmulatedNode, time: int) -> NodeSample:
             RiskSample(*(getattr(risk, name) for name in RiskSample.__struct_fields__))
             for risk in risks[:MAX_RISK_COUNT]
         ],
-        risk_size=sum(risk.size for risk in risks),
+        risk_size=sum(risk.size for risk in risks if risk.reason != RISK_UNCONFIRMED),
+        unconfirmed_risk_size=sum(risk.size for risk in risks if risk.reason == RISK_UNCONFIRMED),
     )
 
 

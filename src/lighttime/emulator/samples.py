@@ -7,6 +7,8 @@ from typing import Final
 import msgspec
 from xxhash import xxh3_64_digest
 
+from lighttime.protocol.stored_totals import RISK_PASSED, RISK_UNCONFIRMED
+
 MAX_RISK_COUNT: Final = 8  # so that a `NodeSample` fits in its slot
 # Besides REFUSED_*, the outcomes of `UnrecordedRange`.
 ACCEPTED: Final = -1
@@ -38,8 +40,9 @@ class NodeSample(msgspec.Struct, array_like=True):
     used_size: int  # of its storage budget
     sizes: list[int]  # `StoredTotals.sizes`
     unrouted_sizes: list[int]  # by priority: accepted payload bytes that are not routed yet
-    risks: list[RiskSample]  # those with the earliest deadlines
-    risk_size: int  # of all streams
+    risks: list[RiskSample]  # the first by `rank_risk`
+    risk_size: int  # of all streams, without RISK_UNCONFIRMED
+    unconfirmed_risk_size: int
     # The `time.monotonic_ns()` until which the node takes no further sample. A reader subtracts
     # its own, so other hosts get a duration that is negative once that time has passed.
     next_sample_time: int = 0
@@ -55,6 +58,11 @@ class BufferedRows(msgspec.Struct, array_like=True):
     plan_time: int
     parts: list[bytes]
     unrecorded_ranges: list[UnrecordedRange]
+
+
+def rank_risk(reason: int, deadline: int) -> tuple[bool, bool, int]:
+    """Return a sort key: waiting bundles whose deadline can still be met come first."""
+    return reason == RISK_UNCONFIRMED, reason == RISK_PASSED, deadline
 
 
 def get_buffered_rows_path(directory: Path, node: int) -> Path:

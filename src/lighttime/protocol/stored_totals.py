@@ -4,8 +4,8 @@ from typing import Final
 
 from lighttime.ledger.schema import (
     STATE_HANDED_OVER,
-    STATE_NEIGHBOR_FULL,
     STATE_NO_ROUTE,
+    STATE_UNCONFIRMED,
 )
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES
 from lighttime.protocol.agent import Agent
@@ -21,6 +21,7 @@ RISK_PASSED: Final = 0
 RISK_NO_ROUTE: Final = 1
 RISK_LATE_ARRIVAL: Final = 2  # the projected arrival is after the deadline
 RISK_ABANDONED: Final = 3  # `balanced` has found that it cannot meet the deadline
+RISK_UNCONFIRMED: Final = 4  # it may have arrived, but no planned contact can repeat it in time
 
 
 class DeadlineRisk:
@@ -52,7 +53,9 @@ class StoredTotals:
         self._deadlines = DeadlineTable(agent.context.plan)
         # Payload bytes, at index `priority * STATE_COUNT + state`.
         self.sizes = [0] * (len(PRIORITY_NAMES) * STATE_COUNT)
-        self.risks: dict[int, DeadlineRisk] = {}  # by stream
+        # By stream, and by whether the bundles are sent and unconfirmed.
+        self.risks: dict[tuple[int, bool], DeadlineRisk] = {}
+        self._repeat_arrivals: dict[int, int] = {}  # by peer
         flows = agent.context.plan.flows
         has_deadlines: dict[int, bool] = {}
         for holding in agent.custodian.holdings.values():
@@ -62,7 +65,7 @@ class StoredTotals:
             for stored in holding.ranges:
                 size = measure_payloads(holding.header, stored.first, stored.count)
                 state = self._add_size(stored, size)
-                if state <= STATE_NEIGHBOR_FULL and has_deadlines[stream]:
+                if state <= STATE_UNCONFIRMED and has_deadlines[stream]:
                     self._check_deadlines(stored)
         for backlog_slice in agent.list_slices():
             for stored in backlog_slice.ranges:
@@ -75,11 +78,15 @@ class StoredTotals:
 
     def _check_deadlines(self, stored: BundleRange) -> None:
         holding, forwarder = stored.holding, self._agent.forwarder
-        arrival = _find_arrival(stored)
+        peer, state = stored.get_final_state()
+        is_sent = state == STATE_UNCONFIRMED
+        arrival = NEVER if is_sent else _find_arrival(stored)
         is_deferred = isinstance(forwarder, ClassForwarder) and forwarder.is_deferred(stored)
         # A deadline before `limit` is at risk for `reason`.
         limit, reason = self._time, RISK_PASSED
-        if isinstance(stored.owner, PlannedQueue) and self._is_abandoned(stored):
+        if is_sent:
+            limit, reason = self._find_repeat_arrival(peer), RISK_UNCONFIRMED
+        elif isinstance(stored.owner, PlannedQueue) and self._is_abandoned(stored):
             limit, reason = NEVER, RISK_ABANDONED
         elif arrival < NEVER:
             limit, reason = max(limit, arrival), RISK_LATE_ARRIVAL
@@ -96,11 +103,25 @@ class StoredTotals:
             count = step
             if holding.interval and not holding.is_series:
                 count = min(count, -((deadline - limit) // holding.interval))
-            risk = self.risks.setdefault(holding.stream, DeadlineRisk(holding.stream))
+            risk = self.risks.setdefault((holding.stream, is_sent), DeadlineRisk(holding.stream))
             risk.size += measure_payloads(holding.header, first, count)
             if deadline < risk.deadline:
                 risk.sequence, risk.deadline, risk.arrival = sequence, deadline, arrival
-                risk.reason = RISK_PASSED if deadline < self._time else reason
+                risk.reason = RISK_PASSED if deadline < self._time and not is_sent else reason
+
+    def _find_repeat_arrival(self, peer: int) -> int:
+        """Return the earliest planned arrival at `peer` of a segment that is not yet sent."""
+        if peer not in self._repeat_arrivals:
+            context, arrival = self._agent.context, NEVER
+            contacts = context.plan.contacts
+            for link in context.plan.find_links(context.node, peer):
+                first, end = contacts.offsets.item(link), contacts.offsets.item(link + 1)
+                row = first + int(contacts.end[first:end].searchsorted(self._time, "right"))
+                if row < end:
+                    departure = max(self._time, contacts.start.item(row))
+                    arrival = min(arrival, departure + contacts.delay.item(row))
+            self._repeat_arrivals[peer] = arrival
+        return self._repeat_arrivals[peer]
 
     def _is_abandoned(self, stored: BundleRange) -> bool:
         return not stored.lead_time and self._deadlines.find_lead_time(self._time, stored) > 0

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import hashlib
 import hmac
+import json
 import os
 import re
 import secrets
@@ -77,7 +78,8 @@ def _render_page() -> tuple[bytes, str]:
 
 
 def _encode_view(view: View) -> msgspec.Raw:
-    return msgspec.Raw(msgspec.json.encode(view))
+    """Unlike msgspec, `json` escapes the surrogates of a path that is not UTF-8."""
+    return msgspec.Raw(json.dumps(msgspec.to_builtins(view)).encode())
 
 
 class _Handler(BaseHTTPRequestHandler):

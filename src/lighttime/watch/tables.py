@@ -6,7 +6,7 @@ import numpy as np
 
 from lighttime.analysis.formatting import format_percent, format_time
 from lighttime.analysis.text_table import NO_VALUE, TextTable
-from lighttime.emulator.samples import MAX_RISK_COUNT, NodeSample
+from lighttime.emulator.samples import MAX_RISK_COUNT, NodeSample, rank_risk
 from lighttime.ledger import schema
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, UNLIMITED
 from lighttime.plan.model import ContactTable, IntArray
@@ -28,6 +28,7 @@ _RISK_TEXTS: Final = {
     stored_totals.RISK_NO_ROUTE: "no route",
     stored_totals.RISK_LATE_ARRIVAL: "projected to be late",
     stored_totals.RISK_ABANDONED: "no route in time",
+    stored_totals.RISK_UNCONFIRMED: "sent but unconfirmed; a repeat on that hop would be late",
 }
 
 
@@ -76,7 +77,7 @@ def tabulate_backlog(observation: Observation) -> TextTable:
 def tabulate_risks(observation: Observation) -> TextTable:
     plan = observation.run_input.run_config.plan
     risks = [(risk, s.node) for s in list_known_samples(observation) for risk in s.risks]
-    risks.sort(key=lambda item: (item[0].reason == stored_totals.RISK_PASSED, item[0].deadline))
+    risks.sort(key=lambda item: rank_risk(item[0].reason, item[0].deadline))
     rows = []
     for risk, node in risks:
         flow = plan.flows[risk.stream]
@@ -85,9 +86,9 @@ def tabulate_risks(observation: Observation) -> TextTable:
         cause = (format_time(plan, risk.deadline), arrival, _RISK_TEXTS[risk.reason])
         rows.append((name, plan.nodes[node].name, describe_size(risk.size), *cause))
     caption = (
-        "Bundles that wait at a node, and that are overdue or that its router cannot deliver in "
-        f"time. A row is one flow at one node, for up to {MAX_RISK_COUNT} flows per node, and "
-        "names the earliest deadline. A router knows neither later outages nor others' queues."
+        f"A row is one flow at one node, which lists up to {MAX_RISK_COUNT}, and names its "
+        "earliest deadline. Projections are the router's, which knows neither later outages nor "
+        "other nodes' queues. An unconfirmed bundle may have arrived."
     )
     headers = ("first bundle", "at", "bytes", "deadline", "projected arrival", "risk")
     return TextTable("Deadlines at risk", headers, rows, caption)

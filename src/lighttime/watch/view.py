@@ -90,6 +90,7 @@ def _list_metrics(observation: Observation) -> list[Metric]:
         return metrics
     samples = tables.list_known_samples(observation)
     prefix = "\u2265 " * (observation.has_samples and len(samples) < len(plan.nodes))
+    silence_prefix = "\u2265 " * bool(observation.list_silent_nodes())
     open_count, down_count = (
         len(tables.find_open_rows(table, time))
         for table in (run_input.actual_passes, run_input.outages)
@@ -102,18 +103,19 @@ def _list_metrics(observation: Observation) -> list[Metric]:
             f"{down_count:,} planned but down",
             "warning" if down_count else "neutral",
         ),
-        Metric("Arrived", prefix + delivered_size, prefix + delivered_count),
+        Metric("Arrived", silence_prefix + delivered_size, silence_prefix + delivered_count),
     ]
     if samples:
         risk_size = sum(sample.risk_size for sample in samples)
+        unconfirmed_size = sum(sample.unconfirmed_risk_size for sample in samples)
         backlog_size = int(tables.sum_backlog(samples).sum())
         metrics += [
             Metric("Backlog", prefix + describe_size(backlog_size), "in all stored copies"),
             Metric(
                 "Deadlines at risk",
                 prefix + describe_size(risk_size),
-                "waiting at nodes",
-                "error" if risk_size else "neutral",
+                f"and {describe_size(unconfirmed_size)} unconfirmed",
+                "error" if risk_size else "warning" if unconfirmed_size else "neutral",
             ),
         ]
     return metrics
@@ -130,10 +132,14 @@ def _format_subtitle(observation: Observation) -> str:
 
 def build_view(observation: Observation, events: TextTable) -> View:
     status, notices = observation.status, _list_notices(observation)
+    title, subtitle = observation.run_input.run_config.name, _format_subtitle(observation)
     if summary := observation.summary:
         verdict, level = f"The run has ended. {format_verdict(summary)}", get_level(summary)
     else:
         verdict, level = _STATE_TEXTS[status.state]
+    commands = [row for row in events.rows if row[1] == "command"]
+    if commands and status.state in LIVE_STATES:
+        subtitle += f" \u00b7 last command: {commands[0][2]}, at {commands[0][0]}"
     blocks = []
     if observation.has_samples:
         if tables.list_known_samples(observation):
@@ -143,5 +149,4 @@ def build_view(observation: Observation, events: TextTable) -> View:
     if status.state in LIVE_STATES:
         blocks.append(_build_table_view(tables.tabulate_links(observation), bool(blocks)))
     blocks.append(_build_table_view(events))
-    title, subtitle = observation.run_input.run_config.name, _format_subtitle(observation)
     return View(title, subtitle, verdict, level, notices, _list_metrics(observation), blocks)

@@ -6,6 +6,7 @@ import numpy as np
 import polars as pl
 
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.ledger_prefix import RunPrefix
 from lighttime.analysis.tables import search_rows
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.ledger import schema
@@ -86,6 +87,6 @@ def tabulate_outages(run: FinishedRun) -> TextTable:
         for start, end, names, sizes in sorted(entries)
     ]
     headers = ("link or node", "kind", "start", "end", "duration", "volume lost", "sent into it")
-    scope = ", up to the stop" * run.summary.is_stopped
+    scope = " so far" if isinstance(run, RunPrefix) else ", up to the stop" * run.summary.is_stopped
     caption = f"Planned contact time that did not take place{scope}. Volume is capacity, not data."
     return TextTable("Outages", headers, rows, caption)

@@ -38,6 +38,7 @@ from lighttime.tuner.whatif.execution import has_random_replays, list_products, 
 from lighttime.tuner.whatif.output import OUTPUT_NAMES, write_outputs
 from lighttime.tuner.whatif.page import build_page
 from lighttime.tuner.whatif.periods import list_periods
+from lighttime.tuner.whatif.present import resolve_present
 from lighttime.tuner.whatif.result import WhatIfResult
 
 SUMMARY_NAME: Final = "passes.json"
@@ -150,9 +151,10 @@ def plan_passes(
 ) -> PassesResult:
     """Do what `lighttime passes` does. `candidates` is a plan file or a table of contacts."""
     parameters, observer = parameters or PassesOptions(), observer or Observer()
+    at = resolve_present(scenario, parameters.at)
     if not isinstance(scenario, Scenario):
         scenario = load_scenario_or_run(scenario)
-    inventory = PassInventory(scenario, parse_branch_time(scenario, parameters.at))
+    inventory = PassInventory(scenario, parse_branch_time(scenario, at))
     periods = list_periods(scenario.plan, parameters.period)
     tracks, warnings = read_candidates(candidates, inventory)
     try:

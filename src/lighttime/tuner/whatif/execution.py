@@ -47,6 +47,7 @@ from lighttime.tuner.whatif.options_file import OptionsSource, read_options
 from lighttime.tuner.whatif.output import OUTPUT_NAMES, SUMMARY_NAME, write_outputs
 from lighttime.tuner.whatif.page import build_page
 from lighttime.tuner.whatif.periods import Periods, list_periods
+from lighttime.tuner.whatif.present import resolve_present
 from lighttime.tuner.whatif.products import OptionProducts, ProductTable
 from lighttime.tuner.whatif.result import (
     OptionResult,
@@ -211,9 +212,10 @@ def compare_options(
 ) -> WhatIfResult:
     """Do what `lighttime whatif` does. `options` is a file, or a mapping for each option."""
     parameters, observer = parameters or WhatIfOptions(), observer or Observer()
+    at = resolve_present(scenario, parameters.at)
     if not isinstance(scenario, Scenario):
         scenario = load_scenario_or_run(scenario)
-    time = parse_branch_time(scenario, parameters.at)
+    time = parse_branch_time(scenario, at)
     periods = list_periods(scenario.plan, parameters.period)
     changes, warnings = read_options(options, scenario, time)
     warnings = scenario.warnings + describe_actual_contacts(scenario, time) + warnings

@@ -1,0 +1,44 @@
+# The live page, and the report of a run in progress
+
+## Problem
+
+An operator saw only `status`: plan times and stored bytes. A rehearsal also needs the backlog by priority, the deadlines at risk
+and the state of the links, each second, at 1,000 nodes, and at no cost to a run that nobody watches. `report` needed a run's end.
+
+## Where the page's figures come from
+
+| Option | Why not, or why |
+|---|---|
+| Follow the stores' ledgers | Not built. A source records a submission when it routes it, which is hours later if its link is closed. Releases stay in memory until the next commit point. Both would make the backlog false. |
+| Counters that the protocol maintains | Not built. Every run would pay for each change of a range's state, and deadlines need a walk anyway. |
+| A node walks its holdings on request | Chosen. An unwatched node tests two words of its status row when it writes that row, at most ten times a second. |
+
+A node writes its sample into its slot of one file in the runtime directory, with a checksum. It spends at most 1/50 of its time on
+samples, however many pages are open. A poll returns the answers to the previous one, so the page states the samples' plan times.
+
+`STATUS_STORED_BYTES` was not enough. A source decides its submissions only at its next event, so that word lags at an idle source.
+`Traffic.preview_decisions` runs the real admission and reverts it. Keeping the decisions should be equivalent, but then a mistake would let
+an observer change a digest. A test compares the ledgers of an observed and an unobserved run byte by byte.
+
+**Wrong guess:** only waiting bundles can be at risk, because the next node reports the others. In the first screenshot a pass had been lost,
+every alarm was "sent, unconfirmed", and the page said that none was at risk. Such bundles are now listed once no planned contact can repeat
+them in time. They are counted apart, because they may have arrived.
+
+## A consistent prefix
+
+The export of a partial run reads the stores alone, which lack the rows and submissions above. It also replaces a daemon's `ledger`
+directory. Forcing a commit would not help: a store never takes rows beyond a commit point, and a sync delays a paced node.
+
+Each node therefore copies its buffered rows and its unrecorded submissions, and publishes them once its earlier commits are durable. The
+host reads the store afterwards. The store takes the rows before and after the last commit point each as a whole, so a search for those two
+parts shows which it has taken meanwhile. All ledgers are cut at the earliest node's time. The backlog at that time equals, row by row,
+the one from the final ledger, also with full sources, retries, expiries and a node that is down.
+
+The prefix has no HELD records, so the audit's stages count stored bundles as lost. They supply only totals. The report has its own page, without
+an audit, causes or remedies, and its own file name, so that it cannot be taken for `report.html`.
+
+**Trap:** `Store.get_durable_ticket` clears the notification on which a paced node's loop waits. The sampler uses `peek_tickets`.
+
+## Cost
+
+COST
