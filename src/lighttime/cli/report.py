@@ -1,5 +1,6 @@
 """`lighttime report`."""
 
+import os
 from pathlib import Path
 from typing import Annotated, Final
 
@@ -17,6 +18,7 @@ from lighttime.cli.remedies import (
 from lighttime.plan.errors import InputError
 
 LIVE_REPORT_NAME: Final = "report-in-progress.html"
+_LIVE_NICENESS: Final = 10  # the run's nodes may share this machine
 _OUTPUT_HELP: Final = f"The file to write. [default: RUN/report.html, or RUN/{LIVE_REPORT_NAME}]"
 
 
@@ -28,6 +30,7 @@ def _report_live_run(
     from lighttime.cli.backlog import write_backlog
     from lighttime.cluster.launch.live_prefix import open_live_prefix
 
+    os.nice(_LIVE_NICENESS)
     with open_live_prefix(run_directory) as run:
         if backlog_path and backlog_time is not None:
             write_backlog(run, backlog_time, backlog_path)

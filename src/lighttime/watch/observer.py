@@ -27,7 +27,7 @@ SILENCE_TIMEOUT: Final = 4 * SECOND
 _SILENCE_TIMEOUT_PER_NODE: Final = 2 * MILLISECOND
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class RunInput:
     """A run's input after `changes`."""
 

@@ -1,5 +1,6 @@
 """The tables of the live page: links, stores, backlog and deadlines."""
 
+from functools import lru_cache
 from typing import Final
 
 import numpy as np
@@ -12,9 +13,10 @@ from lighttime.plan.constants import NEVER, PRIORITY_NAMES, UNLIMITED
 from lighttime.plan.model import ContactTable, IntArray
 from lighttime.plan.units import describe_duration, describe_rate, describe_size
 from lighttime.protocol import stored_totals
-from lighttime.watch.observer import Observation
+from lighttime.watch.observer import Observation, RunInput
 
 FULL_SHARE: Final = 0.9  # of a store's capacity
+_MAX_CACHED_ROW_COUNT: Final = 1 << 16
 _BACKLOG_COLUMNS: Final = {
     "not routed yet": (stored_totals.STATE_COUNT,),
     "queued": (schema.STATE_QUEUED,),
@@ -115,35 +117,30 @@ def tabulate_stores(observation: Observation) -> TextTable:
     return TextTable("Stores", headers, [item[2] for item in items], caption, highlighted)
 
 
+@lru_cache(_MAX_CACHED_ROW_COUNT)
+def _format_contact(run_input: RunInput, row: int) -> tuple[str, ...]:
+    plan, actual = run_input.run_config.plan, run_input.run_config.actual
+    rate, delay = describe_rate(actual.rate.item(row)), describe_duration(actual.delay.item(row))
+    return plan.format_link(actual.link.item(row)), "open", rate, delay
+
+
 def tabulate_links(observation: Observation) -> TextTable:
     """List the outages first. No cell reveals a fault that has not begun."""
     run_input, time = observation.run_input, observation.plan_time
-    plan, actual, passes = (
-        run_input.run_config.plan,
-        run_input.run_config.actual,
-        run_input.planned_passes,
-    )
-    planned_rows = find_open_rows(passes, time)
+    plan, actual = run_input.run_config.plan, run_input.run_config.actual
+    passes, outages = run_input.planned_passes, run_input.outages
     ends = {
-        link: format_time(plan, end)
-        for link, end in zip(
-            passes.link[planned_rows].tolist(), passes.end[planned_rows].tolist(), strict=True
-        )
+        passes.link.item(row): format_time(plan, passes.end.item(row))
+        for row in find_open_rows(passes, time).tolist()
     }
-    down_links = run_input.outages.link[find_open_rows(run_input.outages, time)].tolist()
-    rows = [(plan.format_link(link), "down", NO_VALUE, NO_VALUE, ends[link]) for link in down_links]
-    open_rows = find_open_rows(actual, time)
-    columns = (column[open_rows].tolist() for column in (actual.link, actual.rate, actual.delay))
-    rows += [
-        (
-            plan.format_link(link),
-            "open",
-            describe_rate(rate),
-            describe_duration(delay),
-            ends.get(link, NO_VALUE),
-        )
-        for link, rate, delay in zip(*columns, strict=True)
+    down_links = outages.link[find_open_rows(outages, time)].tolist()
+    rows: list[tuple[str, ...]] = [
+        (plan.format_link(link), "down", NO_VALUE, NO_VALUE, ends[link]) for link in down_links
     ]
-    caption = f"At {format_time(plan, time)}, at the sender. Down is planned, but not open."
+    rows += [
+        (*_format_contact(run_input, row), ends.get(actual.link.item(row), NO_VALUE))
+        for row in find_open_rows(actual, time).tolist()
+    ]
+    caption = f"At {format_time(plan, time)}, at the sender. A link is down if it is only planned."
     headers = ("link", "state", "rate", "delay", "planned end")
     return TextTable("Open links", headers, rows, caption, range(len(down_links)))

@@ -36,7 +36,9 @@ def _remove_branches(scenario: Scenario) -> Scenario:
         return scenario
     actual = sample_branch_contacts(scenario, scenario.seed)
     is_planned = actual is scenario.plan.contacts
-    return replace(scenario, actual=None if is_planned else actual, scripted_changes=(), branch=None)
+    return replace(
+        scenario, actual=None if is_planned else actual, scripted_changes=(), branch=None
+    )
 
 
 def merge_queues(scenario: Scenario) -> Scenario:
