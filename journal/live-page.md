@@ -41,4 +41,13 @@ an audit, causes or remedies, and its own file name, so that it cannot be taken 
 
 ## Cost
 
-COST
+Compiled, with one day of `mars-relay` at 1,000 nodes (seed 77), about 1.5 plan hours in. The machine was overloaded, so these are CPU times,
+and the effect on link delays is not among them. `paced_delay.py --watch` measures that.
+
+| Work | CPU time |
+|---|---|
+| One sample of all nodes, in-process, three times | 97 to 101 ms; the median node takes 0.04 ms, and the busiest 7 to 8 ms |
+| One poll of `watch`, with 2,600 open links | 170 ms, nearly half of it to format the links, whose rows are now cached |
+| `report` with a backlog and a page | 46 s, so it lowers its priority. Its 22,268 rows equalled those from the final ledger. |
+
+A node takes its sample in one step, so one that holds very many separate bundles pauses for longer, though less often.

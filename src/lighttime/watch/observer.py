@@ -15,7 +15,7 @@ from lighttime.cluster.manifest import Manifest, read_manifest
 from lighttime.emulator.samples import NodeSample
 from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.plan.model import ContactTable
-from lighttime.scenario.changed_input import list_changes, load_changed_input
+from lighttime.scenario.changed_input import list_changes, load_current_input
 from lighttime.scenario.commands import Command, read_commands
 from lighttime.scenario.intervals import find_passes, remove_windows
 from lighttime.scenario.run_config import RunConfig
@@ -88,7 +88,7 @@ class Observer:
         commands = read_commands(self._directory)
         changes = list_changes(commands)
         if self._input is None or self._input.changes != changes:
-            self._input = RunInput(load_changed_input(self._directory, changes), changes)
+            self._input = RunInput(load_current_input(self._directory), changes)
         return Observation(
             name=self._directory.resolve().name,
             run_input=self._input,
