@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 import pytest
 
-from lighttime.client import Client
+from lighttime.client import Client, NodeUnreachableError
 from lighttime.cluster.launch.epoch_change import renew_epoch
 from lighttime.cluster.local.inventory import read_commit_extents
 from lighttime.cluster.local.process_lock import is_process_alive
@@ -83,6 +83,45 @@ def test_restored_store_does_not_continue_beside_an_empty_mirror(cluster):
         shutil.rmtree(get_host(cluster, "b").state.mirror_directory)
     assert "may lack confirmed" in wait_for_status(cluster.run_directory, "failed").failure
     assert "host a has an old disk" in cluster.start_resume("ab").wait_for_exit(2)
+
+
+@pytest.mark.parametrize(("names", "live_name"), [("ab", "a"), ("ab", "b"), ("abc", "a")])
+def test_restored_host_reveals_that_the_rebooted_ones_are_backups_too(
+    cluster, tmp_path, names, live_name
+):
+    """Only the shared memory of host `live_name` has a record of the bundle "late"."""
+    cluster.start_run(names)
+    cluster.launcher.kill()
+    backups = {name: shutil.copytree(tmp_path / name, tmp_path / f"old-{name}") for name in names}
+    cluster.submit_bundle("late")
+    host, rebooted_names = get_host(cluster, live_name), names.replace(live_name, "")
+    for name in rebooted_names:
+        cluster.daemons[name].cut_power()
+    cluster.daemons[live_name].command.kill()
+    host.kill_processes()
+    restore_files(backups[live_name], tmp_path / live_name, "replaced")
+    for name in rebooted_names:
+        restore_files(backups[name], tmp_path / name, "replaced")
+    cluster.start_daemons(*names)
+    assert "may lack confirmed" in wait_for_status(cluster.run_directory, "failed").failure
+    assert "resume --force" in cluster.start_resume(names).wait_for_exit(2)
+
+
+def test_restored_store_continues_from_a_rebooted_mirror_that_lacks_only_unconfirmed_frames(
+    cluster,
+):
+    cluster.start_run("ab")
+    backup = cluster.copy_disk("a", "backup")
+    cluster.submit_bundle("late")
+    cluster.daemons["b"].cut_power()
+    with Client(cluster.run_directory, timeout=1) as client, pytest.raises(NodeUnreachableError):
+        client.submit("rover", "earth", b"unconfirmed")
+    host = get_host(cluster, "a")
+    with hold_nodes(host):
+        restore_stores(backup, host)
+    cluster.start_daemons("b")
+    cluster.submit_bundle("last")
+    cluster.check_bundles()
 
 
 def test_second_restore_is_detected(cluster, tmp_path):

@@ -35,6 +35,9 @@ SECOND_EPOCH = "partition c; resume run ab; restore a +0; partition b run; unpau
 LOST_VOTE = "partition b; pause second Read a; heal"  # the request to b has been waiting
 RESTART_WITHOUT_MIRROR = "run; back_up a; crash a +0; erase_mirrors b x +0; restore a"
 RESTORE_WITHOUT_MIRROR = "run; back_up a; restore_replicas a +0; erase_mirrors b"
+# Only the shared memory of one host shows that both are backups.
+RESTORED_STORE_AND_IMAGE = "run; back_up a +0; back_up b; restore_replicas a +0; restore b"
+RESTORED_MIRROR_AND_IMAGE = "run; back_up a +0; back_up b; restore_replicas b +0; restore a"
 SECOND_RESTORE = (
     "run; back_up a; restore_replicas a +12; back_up a; restore_replicas a +0; crash b; "
     "resume run a"
@@ -96,8 +99,12 @@ SCHEDULES = {
         "run; back_up a; pause a Prepare; resume run ab; back_up b; unpause; restore a +0; "
         "restore b +0; resume run ab",
     ),
-    "disk check": (TWO_NODES, RESTART_WITHOUT_MIRROR),
-    "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; boot a; resume run ab"),
+    "disk check": (
+        TWO_NODES._replace(is_directory_local=True),
+        "run; back_up a; crash a +0; erase_mirrors b x +0; boot b +0; restore a",
+    ),
+    "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; boot b; boot a; resume run ab"),
+    "acknowledged sequence": (TWO_HOSTS, f"{RESTORED_STORE_AND_IMAGE}; resume run ab"),
     "synced version": (TWO_HOSTS, RESTORE_WITHOUT_MIRROR),
     "retained version": (
         TWO_HOSTS,
@@ -105,7 +112,7 @@ SCHEDULES = {
     ),
     "read quorum of an epoch": (
         TWO_NODES,
-        "run; back_up a; crash a +0; erase_mirrors b x +0; pause a Read; restore a +0; "
+        "run; back_up a; crash a +0; erase_mirrors b x +0; boot b +0; pause a Read; restore a +0; "
         "resume run abc; unpause",
     ),
     "read quorum of a node": (
@@ -232,6 +239,8 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         (TWO_NODES, RESTART_WITHOUT_MIRROR),
         (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
         (TWO_NODES, SECOND_RESTORE),
+        (TWO_HOSTS, f"{RESTORED_STORE_AND_IMAGE}; resume run ab"),
+        (TWO_HOSTS, f"{RESTORED_MIRROR_AND_IMAGE}; resume run ab"),
         (WITH_SPARE, LATE_SPARE),
         (WITH_SPARE, RETURNED_MIRROR),
         (

@@ -174,6 +174,7 @@ class Machine(Voter):
     # Of each `RestoreGuard`, by node and whether the replica is a mirror.
     versions: dict[tuple[int, bool], tuple[int, int]] = field(default_factory=dict)
     retained_versions: dict[tuple[int, bool], tuple[int, int, int]] = field(default_factory=dict)
+    acknowledged_sequences: dict[tuple[int, bool], int] = field(default_factory=dict)
     installed_epoch: int | None = None  # since the daemon started
 
     def get_inventory(self) -> HostInventory:
@@ -187,6 +188,8 @@ class Machine(Voter):
         is_disk_old = disk.has_old_disk_marker and node not in disk.exempt_nodes
         host = replica.identity_host or self.get_name()
         state = ReplicaState(replica.history, replica.identity_epoch, host, not is_mirror)
+        sequence = self.acknowledged_sequences.get((node, is_mirror), 0)
+        state = structs.replace(state, acknowledged_sequence=sequence)
         is_restored = self.is_behind(node, is_mirror)
         return restore_guard.classify_replica(state, version, is_restored or is_disk_old)
 
@@ -207,7 +210,7 @@ class Machine(Voter):
 
     def get_commit_extents(self, min_epoch: int) -> CommitExtents:
         """The steps of `inventory.read_commit_extents`."""
-        disk, extents = self.disk, CommitExtents(min_epoch, {}, {}, set())
+        disk, extents = self.disk, CommitExtents(min_epoch, {}, {}, set(), {})
         for node in range(len(disk.layout.node_names) if disk.layout else 0):
             witnessed = disk.witnesses.get((node, 0), WitnessedFrame())
             sequences = [disk.watermarks.get(node, NO_FRAME).sequence, witnessed.frame.sequence]
@@ -221,6 +224,9 @@ class Machine(Voter):
                     if is_mirror and state.history.confirmed_sequence:
                         sequences.append(state.history.sequence)
             extents.acknowledged[node] = max(sequences)
+            extents.retained_sequences[node] = max(
+                self.acknowledged_sequences.get((node, is_mirror), 0) for is_mirror in (False, True)
+            )
         return extents
 
     def kill_processes(self) -> None:
@@ -253,6 +259,8 @@ class Machine(Voter):
             self.retained_versions.pop((node, True), None)
             if version := self.retained_versions.pop((node, False), None):
                 self.retained_versions[node, True] = version
+            sequences = self.acknowledged_sequences
+            sequences[node, True] = sequences.pop((node, False), 0)
 
     def get_status(self) -> HostStatus:
         disk = self.disk
@@ -378,4 +386,5 @@ class Cluster:
     def restart_daemon(self, machine: Machine) -> None:
         machine.kill_processes()
         machine.installed_epoch, machine.retained_versions = None, {}
+        machine.acknowledged_sequences = {}
         machine.is_trusted, machine.incarnation = False, str(next(self.numbers))

@@ -308,6 +308,8 @@ class Node:
         yield
         self._sync_store(store)
         self._durable_sequence = history.sequence
+        if history.members and self._machine.has_clock:
+            self._oracle.record_acknowledgement(self._machine, self._node, False)
 
     def _run_link(self, host: str) -> Process:
         """The steps of `MirrorLink`, and of the sessions of its server."""
@@ -333,6 +335,7 @@ class Node:
                         break
                     self._complete_replica(machine, disk.mirrors)
                     self._oracle.record_version(machine, node, True)
+                    self._oracle.record_acknowledgement(machine, node, True)
                     self._synced_sequences[host] = store.history.sequence
                 yield
 

@@ -11,7 +11,8 @@ declares the disk lost:
 
 A restored host also witnesses all operations that it has lost once its store or a sole mirror
 catches up with frames that were confirmed before the restore. If its processes have kept running,
-it witnesses what each opened replica had synced. Neither holds if another disk is rolled back too.
+it witnesses what each opened replica had synced. Neither holds if another disk is rolled back too,
+except for what an opened replica had acknowledged since its host's last reboot.
 
 A fact may be contradicted only if an old copy has replaced a disk that had it, and no witness is
 left among those whom the contradicting hosts know. That is the stated limit. Empty disks, lost run
@@ -74,6 +75,7 @@ class Oracle:
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
         self._restored_voters: dict[Fact, set[Voter]] = defaultdict(set)  # that have lost it
         self._detectors: dict[Fact, set[Voter]] = defaultdict(set)  # that have caught up in part
+        self._acknowledgers: dict[Fact, set[Voter]] = defaultdict(set)  # by shared memory alone
         self._retained_operations: dict[tuple[Machine, int, object], frozenset[Operation]] = {}
         self._versioned_operations: dict[tuple[Machine, int, bool], frozenset[Operation]] = {}
         self._outdated_replicas: dict[Voter, list[Replica]] = {}  # that show the host's restore
@@ -149,6 +151,12 @@ class Oracle:
             )
         self._versioned_operations[machine, node, is_mirror] = replica.operations
 
+    def record_acknowledgement(self, machine: Machine, node: int, is_mirror: bool) -> None:
+        """`machine` keeps in shared memory that clients may rely on all frames of a replica."""
+        replica = machine.disk.get_replicas(is_mirror)[node]
+        if replica.history.confirmed_sequence:
+            machine.acknowledged_sequences[node, is_mirror] = replica.history.sequence
+
     def record_opening(self, machine: Machine, node: int, is_mirror: bool) -> None:
         replica = machine.disk.get_replicas(is_mirror).get(node)
         operations: frozenset[Operation] = frozenset()
@@ -158,6 +166,8 @@ class Oracle:
             operations = self._retained_operations[machine, node, version]
         for operation in operations - replica.operations if replica else ():
             self._detectors[operation].add(machine)
+            if operation.sequence <= machine.acknowledged_sequences.get((node, is_mirror), 0):
+                self._acknowledgers[operation].add(machine)
 
     def record_first_installation(self, machine: Machine, directory: RunDirectory) -> None:
         """An empty disk has received its assignment from the launcher of `directory`.
@@ -188,6 +198,7 @@ class Oracle:
             if voter in recipients and fact not in kept_facts:
                 self._witnesses[fact].discard(voter)
                 self._detectors[fact].discard(voter)
+                self._acknowledgers[fact].discard(voter)
                 if is_old_copy:
                     self._rolled_back.add(fact)
                     self._restored_voters[fact].add(voter)
@@ -290,6 +301,7 @@ class Oracle:
         if fact not in self._rolled_back:
             raise ViolationError(f"{text}, although no old disk lacks it")
         detectors = self._detectors[fact] if len(self._restored_voters[fact]) == 1 else set()
+        detectors = detectors | self._acknowledgers[fact]
         if witnesses := (self._witnesses[fact] | detectors) & known - self._replaced_names.keys():
             labels = ", ".join(sorted(witness.label for witness in witnesses))
             raise ViolationError(f"{text}, although it is witnessed by {labels}")

@@ -86,6 +86,7 @@ class LogWriter:
         self._has_changed_files = False  # guarded by `replica_lock`
         self._send_frame: Callable[[Frame], None] | None = None
         self._record_sync: Callable[[History], None] | None = None
+        self._record_confirmation: Callable[[int], None] | None = None
         self._send_history: Callable[[History], None] | None = None
         self._awaits_acknowledgements = False
         self._thread: threading.Thread | None = None
@@ -115,15 +116,18 @@ class LogWriter:
         members: list[Member],
         send_frame: Callable[[Frame], None],
         record_sync: Callable[[History], None],
+        record_confirmation: Callable[[int], None] | None,
     ) -> None:
         """Call `send_frame` before each frame is synced locally, and `record_sync` afterwards.
 
         Both are called with `replica_lock` held, and must not block. From now on a frame is
-        durable only after `acknowledge_sequence` for one of the mirrors in `members`.
+        durable only after `acknowledge_sequence` for one of the mirrors in `members`. Under the
+        clock, `record_confirmation` then gets its sequence number.
         """
         self._members = members
         self._send_frame = send_frame
         self._record_sync = record_sync
+        self._record_confirmation = record_confirmation
         self._awaits_acknowledgements = True
 
     def permit_mirror_changes(self) -> None:
@@ -366,6 +370,8 @@ class LogWriter:
         if self.is_confirming:
             for watermark in self.watermarks:
                 watermark.write_frame(self.replica.get_history().identify_frame(sequence))
+            if self._record_confirmation is not None:
+                self._record_confirmation(sequence)
 
     def _signal_descriptor(self) -> None:
         if not self._is_notified and not self._is_closing:

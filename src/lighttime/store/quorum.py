@@ -25,6 +25,8 @@ class ReplicaState(msgspec.Struct, frozen=True, array_like=True):
     is_store: bool = False  # it is in a store directory
     is_suspect: bool = False  # its host knows that it may be a backup; see `RestoreGuard`
     is_verified: bool = False  # its `RestoreGuard` has a version, which shows that it is none
+    # By its `RestoreGuard`, clients may rely on its frames up to this one. It is 0 after a reboot.
+    acknowledged_sequence: int = 0
 
     def is_complete(self, required_epoch: int) -> bool:
         history = self.history
@@ -72,9 +74,15 @@ def has_read_quorum(replicas: Collection[ReplicaState], required_epoch: int) -> 
 
     An empty, outdated or suspect replica does not count. One of an epoch after `required_epoch`
     suffices, because that epoch has recovered from a read quorum and confirmed nothing.
+
+    If an acknowledged frame is lost, any replica whose host has rebooted may be a backup too. The
+    others still count, because a mirror also acknowledges a frame that its store never syncs.
     """
     complete = [item for item in replicas if item.is_complete(required_epoch)]
     counted = [item for item in complete if not item.is_suspect]
+    sequence = max((item.history.sequence for item in complete), default=0)
+    if any(item.acknowledged_sequence > max(sequence, item.history.sequence) for item in replicas):
+        counted = [item for item in counted if item.is_verified or item.acknowledged_sequence]
     if not counted:
         return False
     if any(item.is_writer() or item.is_complete(required_epoch + 1) for item in counted):

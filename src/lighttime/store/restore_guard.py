@@ -16,6 +16,7 @@ from lighttime.store.quorum import ReplicaState
 
 _VERSION: Final = struct.Struct("<QQ")  # term and sequence number
 _RETAINED_VERSION: Final = struct.Struct("<qQQ")  # `History.get_version`
+_ACKNOWLEDGED_SEQUENCE: Final = struct.Struct("<Q")  # follows `_RETAINED_VERSION`
 
 
 def is_behind(history: History, retained_version: tuple[int, int, int] | None) -> bool:
@@ -47,7 +48,8 @@ class RestoreGuard:
 
     `retained_path` is in shared memory too, but outlasts the host's processes. It has the last
     synced frame of a replica with confirmed frames, which no rollback or new epoch discards. For a
-    replica without a version it can reveal a restore, but does not verify the replica.
+    replica without a version it can reveal a restore, but does not verify the replica. It also
+    has `ReplicaState.acknowledged_sequence`, which reveals the restore of the other replicas.
     """
 
     def __init__(
@@ -67,9 +69,15 @@ class RestoreGuard:
 
     def read_retained_version(self) -> tuple[int, int, int] | None:
         with suppress(FileNotFoundError, struct.error):
-            epoch, term, sequence = _RETAINED_VERSION.unpack(self._retained_path.read_bytes())
+            epoch, term, sequence = _RETAINED_VERSION.unpack_from(self._retained_path.read_bytes())
             return epoch, term, sequence
         return None
+
+    def read_acknowledged_sequence(self) -> int:
+        with suppress(FileNotFoundError, struct.error):
+            data = self._retained_path.read_bytes()
+            return int(_ACKNOWLEDGED_SEQUENCE.unpack_from(data, _RETAINED_VERSION.size)[0])
+        return 0
 
     def is_disk_old(self) -> bool:
         exempt_nodes = read_exempt_nodes(self._marker_path)
@@ -82,7 +90,7 @@ class RestoreGuard:
         state = classify_replica(state, version, is_restored or self.is_disk_old())
         if state.is_suspect and (is_restored or version is not None) and state.history.sequence:
             self.mark_disk()
-        return state
+        return replace(state, acknowledged_sequence=self.read_acknowledged_sequence())
 
     def mark_disk(self) -> None:
         """Call this before a restored replica catches up, which erases the evidence."""
@@ -92,6 +100,11 @@ class RestoreGuard:
         self._write_file(self._version_path, _VERSION.pack(history.term, history.sequence))
         if history.confirmed_sequence:
             self._write_file(self._retained_path, _RETAINED_VERSION.pack(*history.get_version()))
+
+    def record_acknowledgement(self, sequence: int) -> None:
+        """Call this after `record_version` for that frame, and before a client can rely on it."""
+        if (fd := self._fds.get(self._retained_path)) is not None:
+            os.pwrite(fd, _ACKNOWLEDGED_SEQUENCE.pack(sequence), _RETAINED_VERSION.size)
 
     def _write_file(self, path: Path, data: bytes) -> None:
         if path not in self._fds:

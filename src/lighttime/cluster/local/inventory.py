@@ -4,6 +4,8 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.mirroring import create_guard
 from lighttime.cluster.placement.commit_extents import CommitExtents
@@ -93,13 +95,15 @@ def read_commit_extents(
     assignment = state.read_assignment()
     if assignment is None:
         return CommitExtents()
-    extents = CommitExtents(min_epoch, {}, {}, set())
+    extents = CommitExtents(min_epoch, {}, {}, set(), {})
     for node in range(len(assignment.layout.node_names)) if nodes is None else nodes:
         paths = (
             get_watermark_path(state.directory, node),
             get_witness_path(state.mirror_directory, node),
         )
         extents.acknowledged[node] = max(map(_read_watermark_sequence, paths))
+        guards = (create_guard(state, node, is_mirror=is_mirror) for is_mirror in (False, True))
+        extents.retained_sequences[node] = max(item.read_acknowledged_sequence() for item in guards)
     for directory, identity in _list_replicas(state, assignment):
         node, is_mirror = identity.node, directory.parent == state.mirror_directory
         if node not in extents.acknowledged or identity.epoch < min_epoch:
@@ -107,11 +111,13 @@ def read_commit_extents(
         # The version never exceeds the log, and the marker precedes a catch-up.
         guard = create_guard(state, node, is_mirror=is_mirror)
         version, retained_version = guard.read_version(), guard.read_retained_version()
+        acknowledged_sequence = guard.read_acknowledged_sequence()
         if not (history := _read_history(directory)).sequence:
             continue
         is_restored = is_behind(history, retained_version)
         is_old = is_suspect(history, version, is_restored or guard.is_disk_old())
         replica = ReplicaState(history, identity.epoch, identity.host, not is_mirror, is_old)
+        replica = replace(replica, acknowledged_sequence=acknowledged_sequence)
         extents.replicas.setdefault(node, []).append(replica)
         if version is None:
             extents.unverified_nodes.add(node)

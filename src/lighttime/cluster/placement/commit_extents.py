@@ -4,6 +4,7 @@ Nodes may be running, so each caller reads a host after those with which it is c
 """
 
 from collections.abc import Collection
+from typing import Final
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +18,8 @@ from lighttime.store.quorum import (
     is_rolled_back,
 )
 
+_REMEDY: Final = "list a host that has a current one, or use `resume --force`"
+
 
 class CommitExtents(msgspec.Struct, frozen=True):
     """By node: how far one host knows its log."""
@@ -25,6 +28,8 @@ class CommitExtents(msgspec.Struct, frozen=True):
     replicas: dict[int, list[ReplicaState]] = {}  # those that were complete in `min_epoch`
     acknowledged: dict[int, int] = {}  # the last frame on which a client or a neighbor may rely
     unverified_nodes: set[int] = set()  # their replicas have no version in a `RestoreGuard`
+    # The highest `ReplicaState.acknowledged_sequence`, even of a deleted or outdated replica.
+    retained_sequences: dict[int, int] = {}
 
     def get_sequence(self, node: int) -> int:
         return max((item.history.sequence for item in self.replicas.get(node, [])), default=0)
@@ -67,19 +72,26 @@ def describe_outdated_store(
                 replicas = [replace(replica, is_suspect=True) for replica in replicas]
             holders.setdefault(node, []).extend((name, replica) for replica in replicas)
     for node, items in sorted(holders.items()) if min_epoch > NO_EPOCH else ():
-        if not has_read_quorum([replica for _, replica in items], min_epoch):
+        replicas = [replica for _, replica in items]
+        if not has_read_quorum(replicas, min_epoch):
             return _describe_missing_quorum(layout.node_names[node], items)
+        for name, extents in sorted(witnesses.items()):
+            record = ReplicaState(acknowledged_sequence=extents.retained_sequences.get(node, 0))
+            if not has_read_quorum([*replicas, record], min_epoch):
+                return (
+                    f"host {name} has acknowledged later commits of node {layout.node_names[node]} "
+                    f"than the listed hosts have, so their disks may be old; {_REMEDY}"
+                )
     return ""
 
 
 def _describe_missing_quorum(node_name: str, holders: list[tuple[str, ReplicaState]]) -> str:
-    remedy = "list a host that has a current one, or use `resume --force`"
     if names := [name for name, replica in holders if replica.is_suspect]:
         return (
             f"host {names[0]} has an old disk, and no other listed host has a copy of the store of "
-            f"node {node_name} with all its commits; {remedy}"
+            f"node {node_name} with all its commits; {_REMEDY}"
         )
     return (
         f"the mirror of node {node_name} on host {holders[0][0]} may lag, and the listed hosts "
-        f"have no copy of its store or of its other mirror; {remedy}"
+        f"have no copy of its store or of its other mirror; {_REMEDY}"
     )

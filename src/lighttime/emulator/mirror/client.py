@@ -117,7 +117,8 @@ class MirrorClient(SessionClient):
         link_count = len(self._initial_members) - 1
         spares = addresses[link_count:]
         self._links = links = LinkSet(spares, self._replacement_timeout, self._report_status)
-        writer.attach_mirrors(self._members, links.enqueue_frame, record_sync)
+        record_confirmation = self._guard.record_acknowledgement if self._guard else None
+        writer.attach_mirrors(self._members, links.enqueue_frame, record_sync, record_confirmation)
         context = LinkContext(
             self._key,
             self._open_request,

@@ -343,6 +343,7 @@ class _Session:
             write_identity(self._directory, self._identity)
         if self._guard is not None and replica.version >= self._min_version:
             self._guard.record_version(history)
+            self._guard.record_acknowledgement(history.sequence)
 
     def _acknowledge_frames(self, replica: Replica) -> None:
         self._record_sync(replica)
