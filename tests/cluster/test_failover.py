@@ -34,6 +34,31 @@ if "host" in sys.orig_argv and any(item.endswith("/a") for item in sys.orig_argv
         return call(self, *arguments, **options)
     VotingHost.{method} = inject_fault
 """
+# The first daemon whose proposal a majority accepts deletes `path`, and dies before it says so.
+DYING_PROPOSER = """
+import os, signal, sys
+if "host" in sys.orig_argv:
+    from lighttime.cluster.consensus import proposer
+    def announce_record(*arguments, call=proposer.announce_record):
+        if os.path.exists({path!r}):
+            os.unlink({path!r})
+            os.kill(os.getpid(), signal.SIGKILL)
+        return call(*arguments)
+    proposer.announce_record = announce_record
+"""
+# Once `path` exists, daemon b deletes it and its mirrors, and fails the installation of an epoch.
+ERASED_AT_INSTALLATION = """
+import os, shutil, sys
+if "host" in sys.orig_argv and any(item.endswith("/b") for item in sys.orig_argv):
+    from lighttime.cluster.remote.voting_host import VotingHost
+    def install_assignment(self, assignment, call=VotingHost.install_assignment):
+        call(self, assignment)
+        if os.path.exists({path!r}):
+            shutil.rmtree(self.state.mirror_directory)
+            os.unlink({path!r})
+            raise OSError("an injected fault")
+    VotingHost.install_assignment = install_assignment
+"""
 
 
 @pytest.fixture
@@ -120,6 +145,43 @@ def test_a_stop_outlasts_the_loss_of_a_host_that_it_has_reached(
     cluster.launcher.kill()
     path.touch()
     cluster.testbed.expected_exception = "FencedError"
+    cluster.check_bundles()
+
+
+def test_a_failover_is_completed_after_its_proposer_and_the_lost_host_have_restarted(
+    cluster, customize_python, tmp_path
+):
+    """All hosts answer again, but the restarted ones cannot confirm the epoch that they have."""
+    path = tmp_path / "fault"
+    customize_python(DYING_PROPOSER.format(path=str(path)))
+    cluster.testbed.expected_exception = "FencedError"
+    cluster.start_run("abc")
+    cluster.launcher.kill()
+    path.touch()
+    cluster.daemons["a"].cut_power()
+    dead_names = wait_until(
+        lambda: [name for name in "bc" if cluster.daemons[name].command.process.poll()],
+        "the proposer has died",
+    )
+    cluster.start_daemons("a", *dead_names)
+    cluster.submit_bundle("after")
+    cluster.check_bundles()
+
+
+def test_a_removed_host_rejoins_an_epoch_that_cannot_start_without_its_stores(
+    cluster, customize_python, tmp_path
+):
+    """Host b loses its mirrors when the epoch without a is installed, and c has one of two."""
+    path = tmp_path / "fault"
+    customize_python(ERASED_AT_INSTALLATION.format(path=str(path)))
+    cluster.testbed.expected_exception = "FencedError"
+    cluster.start_run("abc")
+    cluster.launcher.kill()
+    path.touch()
+    cluster.daemons["a"].cut_power()
+    wait_until(lambda: not path.exists(), "the mirrors are erased")
+    cluster.start_daemons("a")
+    cluster.submit_bundle("after")
     cluster.check_bundles()
 
 

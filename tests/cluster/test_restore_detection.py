@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import secrets
 import shutil
 import signal
 from pathlib import Path
@@ -198,7 +199,7 @@ def test_restore_is_detected_after_a_store_has_become_a_mirror(cluster):
 def test_closed_run_leaves_no_versions(cluster, names):
     cluster.start_run(names)
     states = [get_host(cluster, name).state for name in names]
-    assert any(any(state.version_directory.iterdir()) for state in states)
+    assert any(any(state.version_directory.glob("*.version")) for state in states)
     cluster.check_bundles()
     wait_until(
         lambda: not any(state.version_directory.exists() for state in states),
@@ -206,8 +207,31 @@ def test_closed_run_leaves_no_versions(cluster, names):
     )
 
 
-@pytest.mark.parametrize("is_backup", [False, True])
-def test_versions_apply_to_a_directory_that_replaces_the_run(cluster, is_backup):
+@pytest.mark.parametrize("event", ["start", "exit", "next run"])
+def test_daemon_deletes_only_the_versions_of_its_deleted_runs(tmp_path, event):
+    registry = RunRegistry(tmp_path / "a", b"key")
+    deleted, kept = (registry.create_run(secrets.token_hex(8)).state for _ in range(2))
+    foreign = RunRegistry(tmp_path / "b", b"key").create_run(deleted.run_id).state
+    with contextlib.ExitStack() as stack:
+        for state in (deleted, kept, foreign):
+            state.create_version_directory()
+            stack.callback(state.remove_version_directory)
+        for state in (deleted, foreign):
+            state.directory.rename(tmp_path / f"deleted-{state.directory.parents[1].name}")
+        if event == "start":
+            RunRegistry(tmp_path / "a", b"key")
+        elif event == "exit":
+            registry.close()
+        else:
+            registry.create_run(secrets.token_hex(8))
+        states = deleted, kept, foreign
+        assert [state.version_directory.exists() for state in states] == [False, True, True]
+
+
+@pytest.mark.parametrize(
+    ("is_backup", "is_daemon_down"), [(False, False), (True, False), (True, True)]
+)
+def test_versions_apply_to_a_directory_that_replaces_the_run(cluster, is_backup, is_daemon_down):
     cluster.start_run("ab")
     source = cluster.copy_disk("b", "backup")
     cluster.submit_bundle("late")
@@ -223,6 +247,8 @@ def test_versions_apply_to_a_directory_that_replaces_the_run(cluster, is_backup)
         source = shutil.copytree(daemon.directory, cluster.testbed.directory / "copy")
     state.directory.rename(cluster.testbed.directory / "original")
     (source / "runs" / state.run_id).rename(state.directory)
+    if is_daemon_down:
+        registry = RunRegistry(daemon.directory, b"key")
     assert read_commit_extents(registry.find_run(state.run_id).state, 0).has_suspects() == is_backup
     assert not state.version_directory.exists()
 
@@ -244,5 +270,5 @@ def test_forced_epoch_ends_the_suspicion_of_a_backup(cluster):
     cluster.move_run("bcd")
     assert not host.state.old_disk_path.exists()
     extents = read_commit_extents(host.state, host.get_status().epoch)
-    assert extents.replicas
+    assert extents.replicas.keys() == {0, 1}
     assert not extents.has_suspects()

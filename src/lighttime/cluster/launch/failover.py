@@ -45,7 +45,7 @@ class SiteState(NamedTuple):
     name: str  # as a voter
     origin: Origin
     active_epoch_id: str = ""
-    is_standby: bool = False
+    is_interrupted: bool = False  # a failover has ended its nodes, or awaits a decision
     awaited_names: frozenset[str] = frozenset()
 
 
@@ -117,19 +117,33 @@ class _Attempt:
                 self._begin_usable_epoch(survey, hosts)
 
     def _begin_usable_epoch(self, survey: Survey, hosts: list[HostEntry]) -> None:
-        """A host with a full disk cannot install an epoch, so omit it if the others suffice."""
+        """Begin it on the first selection of `hosts` that has a read quorum of every store."""
 
-        def begin_epoch(candidates: list[HostEntry]) -> None:
-            layout = replace(self._layout, hosts=self._select_usable_hosts(survey, candidates))
+        def begin_epoch(selection: list[HostEntry]) -> None:
+            layout = replace(self._layout, hosts=selection)
             daemons = [self._daemons[host.name] for host in layout.hosts]
             with contextlib.closing(Deployment(layout, daemons)) as deployment:
                 self._begin_epoch(survey, deployment)
 
+        *preferred_selections, last_selection = self._list_selections(survey, hosts)
+        for selection in preferred_selections:
+            with contextlib.suppress(InputError):
+                return begin_epoch(selection)
+        return begin_epoch(last_selection)
+
+    def _list_selections(self, survey: Survey, hosts: list[HostEntry]) -> list[list[HostEntry]]:
+        layout, selections = self._layout, []
+        # A host with a full disk cannot install an epoch.
         writable_hosts = [host for host in hosts if self._daemons[host.name].can_rejoin([])]
-        if writable_hosts != hosts and any(host in self._layout.hosts for host in writable_hosts):
-            with contextlib.suppress(InputError):  # they lack a read quorum of some store
-                return begin_epoch(writable_hosts)
-        return begin_epoch(hosts)
+        if writable_hosts != hosts and any(host in layout.hosts for host in writable_hosts):
+            selections.append(self._select_usable_hosts(survey, writable_hosts))
+        usable_hosts = self._select_usable_hosts(survey, hosts)
+        # A paced node moves home only from an epoch that has started.
+        is_starting = layout.has_voters() and not survey.record.has_started
+        kept_hosts = [host for host in usable_hosts if host not in layout.lost_hosts]
+        if is_starting and usable_hosts != kept_hosts == layout.hosts:
+            selections.append(kept_hosts)
+        return [*selections, usable_hosts]
 
     def _select_usable_hosts(self, survey: Survey, hosts: list[HostEntry]) -> list[HostEntry]:
         """Leave out the returned hosts that would only delay the run."""
@@ -137,10 +151,7 @@ class _Attempt:
         lost_names = {host.name for host in layout.lost_hosts}
         kept_hosts = [host for host in hosts if host.name not in lost_names]
         usable_hosts = list(kept_hosts)
-        # A paced node moves home only from an epoch that has started.
-        is_starting = layout.has_voters() and not survey.record.has_started
-        may_add_hosts = hosts != kept_hosts and not (is_starting and kept_hosts == layout.hosts)
-        if may_add_hosts and not self._daemons[hosts[0].name].get_status().is_stopping:
+        if hosts != kept_hosts and not self._daemons[hosts[0].name].get_status().is_stopping:
             for host in hosts[len(kept_hosts) :]:
                 if self._daemons[host.name].can_rejoin(usable_hosts):
                     usable_hosts.append(host)
@@ -310,7 +321,7 @@ class Failover:
             for name in heartbeats.keys() & names
         )
         self._inactive_time = math.inf if is_active else min(now, self._inactive_time)
-        is_interrupted = state.is_standby or now > self._inactive_time + detector.timeout_s
+        is_interrupted = state.is_interrupted or now > self._inactive_time + detector.timeout_s
         awaited_names = rules.list_awaited_hosts(heartbeats)
         if not (is_interrupted or rules.needs_other_hosts(layout, hosts, awaited_names)):
             self._due_time, self.problem = math.inf, ""

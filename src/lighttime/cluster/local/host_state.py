@@ -39,6 +39,7 @@ _ROW_WIDTH: Final = context.STATUS_WIDTH + 8
 _SHARED_MEMORY_DIRECTORY: Final = "/dev/shm"
 _PROGRESS_FIELDS: Final = ("plan_time", "delivered_count", "delivered_bytes", "stored_bytes")
 CONTROL_DIRECTORY_NAME: Final = "control"
+VERSION_OWNER_NAME: Final = "owner"  # in `HostState.version_directory`
 # What a launcher collects from each host.
 RESULT_DIRECTORY_NAMES: Final = ("ledger", "logs", "pcap", "held")
 
@@ -108,6 +109,16 @@ class StatusTable:
         )
 
 
+def get_runtime_root() -> Path:
+    is_writable = os.access(_SHARED_MEMORY_DIRECTORY, os.W_OK)
+    return Path(_SHARED_MEMORY_DIRECTORY if is_writable else "/tmp")
+
+
+def describe_version_owner(runs_directory: Path) -> bytes:
+    """Containers can share their shared memory and this path, so the machine's name counts too."""
+    return os.fsencode(f"{os.uname().nodename}:{runs_directory}")
+
+
 def _has_own_directory(path: Path) -> bool:
     """Return whether `path` exists; raise PermissionError if it is another user's."""
     try:
@@ -152,9 +163,9 @@ class HostState:
         # The device and inode numbers separate daemons on one machine, and a run from its copy.
         attributes = directory.stat()
         name = f"lighttime-{run_id}-{attributes.st_dev:x}-{attributes.st_ino:x}"
-        root = _SHARED_MEMORY_DIRECTORY if os.access(_SHARED_MEMORY_DIRECTORY, os.W_OK) else "/tmp"
+        root = get_runtime_root()
         self.runtime_directory = Path(root, name)
-        # Outlasts `runtime_directory`, until the run is closed or removed; see `RestoreGuard`.
+        # Outlasts `runtime_directory`, until the run is closed or deleted; see `RestoreGuard`.
         self.version_directory = Path(root, f"{name}-versions")
         self.table_path = self.runtime_directory / "status"
         self.mirror_lock = ProcessLock(self.runtime_directory / "mirror.process")
@@ -300,6 +311,8 @@ class HostState:
     def create_version_directory(self) -> None:
         if not self.has_version_directory():
             self.version_directory.mkdir(mode=0o700)
+        owner = describe_version_owner(self.directory.resolve().parent)
+        (self.version_directory / VERSION_OWNER_NAME).write_bytes(owner)
 
     def remove_version_directory(self) -> None:
         shutil.rmtree(self.version_directory, ignore_errors=True)

@@ -1,10 +1,18 @@
 """What a host keeps of its replicas and its nodes' mirrors in shared memory."""
 
 import contextlib
+import os
+import shutil
+from pathlib import Path
 from typing import Final
 
 from lighttime.cluster.durable_files import read_record, write_record
-from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.host_state import (
+    VERSION_OWNER_NAME,
+    HostState,
+    describe_version_owner,
+    get_runtime_root,
+)
 from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.store.restore_guard import RestoreGuard
 
@@ -34,9 +42,32 @@ def demote_version(state: HostState, node: int) -> None:
 
 def transfer_versions(previous: HostState, state: HostState) -> None:
     """The directory of `state` has replaced that of `previous`, and may be a backup of it."""
-    with contextlib.suppress(OSError):  # `previous` has none, or `state` has its own
-        previous.version_directory.rename(state.version_directory)
-    previous.remove_version_directory()
+    _move_versions(previous.version_directory, state)
+
+
+def reclaim_versions(runs_directory: Path, kept_run_id: str = "") -> None:
+    """Delete the retained versions of the runs that have left a daemon's `runs_directory`.
+
+    Those of a run whose directory was replaced go to the new one, which may be a backup.
+    """
+    owner = describe_version_owner(runs_directory.resolve())
+    for path in get_runtime_root().glob("lighttime-*-versions"):
+        run_id = path.name.split("-")[1]
+        with contextlib.suppress(OSError):  # another user's, or another thread has removed it
+            is_own = path.lstat().st_uid == os.geteuid()
+            if not is_own or (path / VERSION_OWNER_NAME).read_bytes() != owner:
+                continue
+            if (runs_directory / run_id).is_dir():
+                _move_versions(path, HostState(runs_directory / run_id, run_id))
+            elif run_id != kept_run_id:
+                shutil.rmtree(path)
+
+
+def _move_versions(path: Path, state: HostState) -> None:
+    if path != state.version_directory:
+        with contextlib.suppress(OSError):  # `path` is absent, or `state` has its own
+            path.rename(state.version_directory)
+        shutil.rmtree(path, ignore_errors=True)
 
 
 def record_mirror_status(state: HostState, node: int, status: MirrorStatus) -> None:

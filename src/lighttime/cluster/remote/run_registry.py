@@ -22,7 +22,11 @@ from lighttime.cluster.launch.deployment import (
 from lighttime.cluster.launch.failover import Failover, SiteState
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import HostState
-from lighttime.cluster.local.mirroring import list_awaited_hosts, transfer_versions
+from lighttime.cluster.local.mirroring import (
+    list_awaited_hosts,
+    reclaim_versions,
+    transfer_versions,
+)
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
@@ -60,11 +64,15 @@ class _DaemonSite:
             return None
         state = SiteState(known, layout.get_host_name(assignment.host), assignment.origin)
         if not host.state.active_path.exists():
-            return state._replace(is_standby=True)
+            return state._replace(is_interrupted=True)
         awaited_names = list_awaited_hosts(host.state)
         if layout.has_voters() and not host.has_started_clock():
             awaited_names |= set(map(layout.get_host_name, layout.list_replica_hosts()))
-        return state._replace(active_epoch_id=layout.epoch_id, awaited_names=awaited_names)
+        return state._replace(
+            active_epoch_id=layout.epoch_id,
+            is_interrupted=host.has_pending_failover(),  # it keeps restarted hosts unconfirmed
+            awaited_names=awaited_names,
+        )
 
     def learn_record(self, record: EpochRecord) -> None:
         if host := self._find_host():
@@ -76,6 +84,7 @@ class RunRegistry:
         self.directory = directory
         self._runs_directory = directory / "runs"
         create_directory(self._runs_directory, 0o700)
+        reclaim_versions(self._runs_directory)
         self.key = key
         self._daemon_id = secrets.token_hex(8)
         self._lock = threading.Lock()
@@ -100,6 +109,8 @@ class RunRegistry:
         return host
 
     def create_run(self, run_id: str) -> VotingHost:
+        if not (self._runs_directory / run_id).exists():
+            reclaim_versions(self._runs_directory, kept_run_id=run_id)
         create_directory(self._runs_directory / run_id, 0o700)
         host = self.find_run(run_id)
         assert host is not None
@@ -178,6 +189,7 @@ class RunRegistry:
         for run_id, failover in list(self._failovers.items()):
             failover.close()
             self._hosts[run_id].kill_processes()
+        reclaim_versions(self._runs_directory)
 
     def _maintain_run(self, run_id: str) -> None:
         peer_check_time = 0.0

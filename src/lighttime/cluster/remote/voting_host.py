@@ -59,6 +59,13 @@ class VotingHost(LocalHost):
     def has_started_clock(self) -> bool:
         return self._voter_state is not None and self._voter_state.record.has_started
 
+    def has_pending_failover(self) -> bool:
+        """Return whether this voter has accepted a failover without learning the outcome."""
+        state = self._voter_state
+        if state is None or state.accepted is None:
+            return False
+        return state.accepted.record.layout.is_failover_of(state.record.layout)
+
     def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
         status = super().get_status(inspect_processes=inspect_processes)
         status.missing_voters = self.missing_voters if status.is_active else []
