@@ -13,8 +13,9 @@
   model, a replica with frames was behind its record in 209, each time on a restored host.
 - **Rejected on paper:** Keeping the versions themselves, which have no epoch: a copy from a later epoch can have a lower term. One record
   per node: a host can have an outdated store beside a current mirror.
-- **Cost:** One more `pwrite` to shared memory per sync, and a page per replica. A host that never learns of the close keeps the pages until
-  the run's removal or a reboot.
-- **Limit:** A reboot loses the records, and so does a run's directory that gets another inode while its daemon is down.
+- **Cost:** One more `pwrite` to shared memory per sync, and a page per replica. A host of a failed run, or one that never learns of the close, keeps the
+  pages, since `resume` needs them. They used to outlast the run's directory too. Each such directory now names its daemon's, and a daemon deletes those of
+  its deleted runs when it starts, exits or gets a new run. Doing so at once would lose the evidence between the two steps of a restore.
+- **Limit:** A reboot loses the records.
   A restored replica that no later epoch has overwritten stays behind its record, and marks its disk again when a node opens it.
 - **Test:** `tests/cluster/test_restore_detection.py`, from `test_restore_is_detected_after_a_daemon_has_killed_its_processes` on.

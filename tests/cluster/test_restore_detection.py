@@ -105,6 +105,8 @@ def test_restored_host_reveals_that_the_rebooted_ones_are_backups_too(
         restore_files(backups[name], tmp_path / name, "replaced")
     cluster.start_daemons(*names)
     assert "may lack confirmed" in wait_for_status(cluster.run_directory, "failed").failure
+    cluster.daemons[live_name].cut_power()
+    cluster.start_daemons(live_name)
     assert "resume --force" in cluster.start_resume(names).wait_for_exit(2)
 
 

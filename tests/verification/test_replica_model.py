@@ -239,8 +239,8 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         (TWO_NODES, RESTART_WITHOUT_MIRROR),
         (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
         (TWO_NODES, SECOND_RESTORE),
-        (TWO_HOSTS, f"{RESTORED_STORE_AND_IMAGE}; resume run ab"),
-        (TWO_HOSTS, f"{RESTORED_MIRROR_AND_IMAGE}; resume run ab"),
+        (TWO_HOSTS, f"{RESTORED_STORE_AND_IMAGE}; resume run ab; boot a; resume run ab"),
+        (TWO_HOSTS, f"{RESTORED_MIRROR_AND_IMAGE}; resume run ab; boot b; resume run ab"),
         (WITH_SPARE, LATE_SPARE),
         (WITH_SPARE, RETURNED_MIRROR),
         (

@@ -76,6 +76,7 @@ class Disk:
     witnesses: dict[tuple[int, int], WitnessedFrame] = field(default_factory=dict)
     has_old_disk_marker: bool = False
     exempt_nodes: frozenset[int] = frozenset()  # in that marker
+    lost_sequences: dict[tuple[int, bool], int] = field(default_factory=dict)  # as `versions`
 
     def copy_files(self) -> Self:
         return replace(self, **{k: dict(v) for k, v in vars(self).items() if isinstance(v, dict)})
@@ -188,10 +189,15 @@ class Machine(Voter):
         is_disk_old = disk.has_old_disk_marker and node not in disk.exempt_nodes
         host = replica.identity_host or self.get_name()
         state = ReplicaState(replica.history, replica.identity_epoch, host, not is_mirror)
-        sequence = self.acknowledged_sequences.get((node, is_mirror), 0)
+        sequence = self._get_acknowledged_sequence(node, is_mirror, replica.history)
         state = structs.replace(state, acknowledged_sequence=sequence)
         is_restored = self.is_behind(node, is_mirror)
         return restore_guard.classify_replica(state, version, is_restored or is_disk_old)
+
+    def _get_acknowledged_sequence(self, node: int, is_mirror: bool, history: History) -> int:
+        records = self.acknowledged_sequences, self.disk.lost_sequences
+        retained, lost = (record.get((node, is_mirror), 0) for record in records)
+        return restore_guard.select_acknowledged_sequence(history, retained, lost)
 
     def is_behind(self, node: int, is_mirror: bool) -> bool:
         history = self.disk.get_replicas(is_mirror).get(node, Replica()).history
@@ -203,6 +209,8 @@ class Machine(Voter):
         has_evidence = (node, is_mirror) in self.versions or self.is_behind(node, is_mirror)
         if state.is_suspect and has_evidence and state.history.sequence:
             self.mark_disk()
+        if state.acknowledged_sequence > state.history.sequence:
+            self.disk.lost_sequences[node, is_mirror] = state.acknowledged_sequence
         return state
 
     def mark_disk(self) -> None:
@@ -225,7 +233,8 @@ class Machine(Voter):
                         sequences.append(state.history.sequence)
             extents.acknowledged[node] = max(sequences)
             extents.retained_sequences[node] = max(
-                self.acknowledged_sequences.get((node, is_mirror), 0) for is_mirror in (False, True)
+                self._get_acknowledged_sequence(node, is_mirror, History())
+                for is_mirror in (False, True)
             )
         return extents
 

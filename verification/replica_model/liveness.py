@@ -77,6 +77,22 @@ def _lacks_read_quorum(machines: list[Machine], min_epoch: int, node: int) -> bo
     )
 
 
+def _has_lost_acknowledged_frame(machines: list[Machine], node: int) -> bool:
+    """Only the shared memory of an intact store can show that it never had that frame."""
+    keys = (node, False), (node, True)
+    records = [r for m in machines for r in (m.acknowledged_sequences, m.disk.lost_sequences)]
+    sequences = [
+        replica.history.sequence
+        for machine in machines
+        for other_node, replica in machine.disk.list_replicas(0)
+        if other_node == node
+    ]
+    is_lost = any(r.get(key, 0) > max(sequences, default=0) for r in records for key in keys)
+    return is_lost and not any(
+        m.acknowledged_sequences.get(keys[0]) and not m.is_behind(*keys[0]) for m in machines
+    )
+
+
 def _has_sufficient_disks(
     simulation: Simulation, machines: list[Machine], is_deployed: bool
 ) -> bool:
@@ -94,6 +110,8 @@ def _has_sufficient_disks(
         return True
     for node in range(len(layout.node_names)):
         if _lacks_read_quorum(machines, max(epochs), node):
+            return False
+        if _has_lost_acknowledged_frame(machines, node):
             return False
         operations = {item for item in oracle.confirmed if item.node == node}
         replicas = [m.disk.stores[node] for m in machines if node in m.disk.stores]

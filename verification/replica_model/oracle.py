@@ -12,7 +12,7 @@ declares the disk lost:
 A restored host also witnesses all operations that it has lost once its store or a sole mirror
 catches up with frames that were confirmed before the restore. If its processes have kept running,
 it witnesses what each opened replica had synced. Neither holds if another disk is rolled back too,
-except for what an opened replica had acknowledged since its host's last reboot.
+except for what an opened replica had acknowledged since its host's previous reboot.
 
 A fact may be contradicted only if an old copy has replaced a disk that had it, and no witness is
 left among those whom the contradicting hosts know. That is the stated limit. Empty disks, lost run
@@ -75,7 +75,7 @@ class Oracle:
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
         self._restored_voters: dict[Fact, set[Voter]] = defaultdict(set)  # that have lost it
         self._detectors: dict[Fact, set[Voter]] = defaultdict(set)  # that have caught up in part
-        self._acknowledgers: dict[Fact, set[Voter]] = defaultdict(set)  # by shared memory alone
+        self._acknowledgers: dict[Fact, set[Voter]] = defaultdict(set)  # that have lost it
         self._retained_operations: dict[tuple[Machine, int, object], frozenset[Operation]] = {}
         self._versioned_operations: dict[tuple[Machine, int, bool], frozenset[Operation]] = {}
         self._outdated_replicas: dict[Voter, list[Replica]] = {}  # that show the host's restore

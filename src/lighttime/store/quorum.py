@@ -25,12 +25,15 @@ class ReplicaState(msgspec.Struct, frozen=True, array_like=True):
     is_store: bool = False  # it is in a store directory
     is_suspect: bool = False  # its host knows that it may be a backup; see `RestoreGuard`
     is_verified: bool = False  # its `RestoreGuard` has a version, which shows that it is none
-    # By its `RestoreGuard`, clients may rely on its frames up to this one. It is 0 after a reboot.
+    # By its `RestoreGuard`, clients may rely on its frames up to this one; 0 if that is unknown.
     acknowledged_sequence: int = 0
 
     def is_complete(self, required_epoch: int) -> bool:
         history = self.history
         return history.sequence > 0 and history.get_epoch(self.identity_epoch) >= required_epoch
+
+    def has_acknowledged_frame(self) -> bool:
+        return 0 < self.acknowledged_sequence <= self.history.sequence
 
     def is_writer(self) -> bool:
         """Return whether its node wrote it, although it may since have become a mirror."""
@@ -82,7 +85,7 @@ def has_read_quorum(replicas: Collection[ReplicaState], required_epoch: int) -> 
     counted = [item for item in complete if not item.is_suspect]
     sequence = max((item.history.sequence for item in complete), default=0)
     if any(item.acknowledged_sequence > max(sequence, item.history.sequence) for item in replicas):
-        counted = [item for item in counted if item.is_verified or item.acknowledged_sequence]
+        counted = [item for item in counted if item.is_verified or item.has_acknowledged_frame()]
     if not counted:
         return False
     if any(item.is_writer() or item.is_complete(required_epoch + 1) for item in counted):

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 from lighttime.plan.file_system import sync_path
 from lighttime.store.file_io import create_entry
 from lighttime.store.history import History
+from lighttime.store.interface import FrameId
 from lighttime.store.quorum import ReplicaState
+from lighttime.store.watermark import raise_watermark, read_watermark
 
 _VERSION: Final = struct.Struct("<QQ")  # term and sequence number
 _RETAINED_VERSION: Final = struct.Struct("<qQQ")  # `History.get_version`
@@ -29,6 +31,11 @@ def is_suspect(history: History, synced_version: tuple[int, int] | None, is_disk
     if synced_version is None:
         return is_disk_old
     return (history.term, history.sequence) < synced_version
+
+
+def select_acknowledged_sequence(history: History, retained: int, lost: int) -> int:
+    """The sequence number `lost` comes from the disk, so it never vouches for `history`."""
+    return max(retained, lost) if lost > history.sequence else retained
 
 
 def classify_replica(
@@ -49,7 +56,8 @@ class RestoreGuard:
     `retained_path` is in shared memory too, but outlasts the host's processes. It has the last
     synced frame of a replica with confirmed frames, which no rollback or new epoch discards. For a
     replica without a version it can reveal a restore, but does not verify the replica. It also
-    has `ReplicaState.acknowledged_sequence`, which reveals the restore of the other replicas.
+    has `ReplicaState.acknowledged_sequence`, which reveals the restore of the other replicas. If
+    the replica lacks that frame, a watermark beside the marker keeps its number across a reboot.
     """
 
     def __init__(
@@ -59,6 +67,7 @@ class RestoreGuard:
         self._version_path = version_path
         self._retained_path = retained_path
         self._marker_path = marker_path
+        self._lost_frame_path = marker_path.with_name("lost-frames") / retained_path.name
         self._fds: dict[Path, int] = {}
 
     def read_version(self) -> tuple[int, int] | None:
@@ -73,7 +82,11 @@ class RestoreGuard:
             return epoch, term, sequence
         return None
 
-    def read_acknowledged_sequence(self) -> int:
+    def read_acknowledged_sequence(self, history: History) -> int:
+        lost_sequence = read_watermark(self._lost_frame_path).sequence
+        return select_acknowledged_sequence(history, self._read_retained_sequence(), lost_sequence)
+
+    def _read_retained_sequence(self) -> int:
         with suppress(FileNotFoundError, struct.error):
             data = self._retained_path.read_bytes()
             return int(_ACKNOWLEDGED_SEQUENCE.unpack_from(data, _RETAINED_VERSION.size)[0])
@@ -90,7 +103,10 @@ class RestoreGuard:
         state = classify_replica(state, version, is_restored or self.is_disk_old())
         if state.is_suspect and (is_restored or version is not None) and state.history.sequence:
             self.mark_disk()
-        return replace(state, acknowledged_sequence=self.read_acknowledged_sequence())
+        sequence = self.read_acknowledged_sequence(state.history)
+        if sequence > state.history.sequence:
+            raise_watermark(self._lost_frame_path, FrameId(sequence))
+        return replace(state, acknowledged_sequence=sequence)
 
     def mark_disk(self) -> None:
         """Call this before a restored replica catches up, which erases the evidence."""

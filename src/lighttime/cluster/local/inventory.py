@@ -103,7 +103,8 @@ def read_commit_extents(
         )
         extents.acknowledged[node] = max(map(_read_watermark_sequence, paths))
         guards = (create_guard(state, node, is_mirror=is_mirror) for is_mirror in (False, True))
-        extents.retained_sequences[node] = max(item.read_acknowledged_sequence() for item in guards)
+        sequences = (item.read_acknowledged_sequence(History()) for item in guards)
+        extents.retained_sequences[node] = max(sequences)
     for directory, identity in _list_replicas(state, assignment):
         node, is_mirror = identity.node, directory.parent == state.mirror_directory
         if node not in extents.acknowledged or identity.epoch < min_epoch:
@@ -111,13 +112,12 @@ def read_commit_extents(
         # The version never exceeds the log, and the marker precedes a catch-up.
         guard = create_guard(state, node, is_mirror=is_mirror)
         version, retained_version = guard.read_version(), guard.read_retained_version()
-        acknowledged_sequence = guard.read_acknowledged_sequence()
         if not (history := _read_history(directory)).sequence:
             continue
         is_restored = is_behind(history, retained_version)
         is_old = is_suspect(history, version, is_restored or guard.is_disk_old())
         replica = ReplicaState(history, identity.epoch, identity.host, not is_mirror, is_old)
-        replica = replace(replica, acknowledged_sequence=acknowledged_sequence)
+        replica = replace(replica, acknowledged_sequence=guard.read_acknowledged_sequence(history))
         extents.replicas.setdefault(node, []).append(replica)
         if version is None:
             extents.unverified_nodes.add(node)
