@@ -15,5 +15,5 @@
 - **Wrong guess:** The first version kept the number only in shared memory. The run failed, but passed after a reboot and `resume` (model). A replica that is
   opened without its acknowledged frame now saves the number in `control/lost-frames/`.
 - **Limit:** A reboot before any process has opened the restored replica loses the evidence. A refused `resume` opens none.
-- **Model:** The oracle counts an opened replica's acknowledgements as a witness. Three schedules that each test one other rule now reboot the mirror's host, since this rule would save them too.
+- **Model:** The oracle counts an opened replica's acknowledgements as a witness. This rule also protects the schedules of four other rules, whose tests therefore disable it.
 - **Test:** `test_restored_host_reveals_that_the_rebooted_ones_are_backups_too` in `tests/cluster/test_restore_detection.py`.

@@ -49,6 +49,8 @@ LATE_SPARE = (
 RETURNED_MIRROR = (
     "run; stall_mirror b; back_up a; back_up c; stall_mirror d; restore a +0; restore c"
 )
+# The rule "acknowledged sequence" protects their schedules too, so it is disabled in their tests.
+COVERED_RULES = {"disk check", "old-disk marker", "retained version", "read quorum of an epoch"}
 # For each key of `DEFECTS`, a schedule that is safe only because of that rule.
 SCHEDULES = {
     "majority": (TWO_HOSTS, SPLIT_RUN),
@@ -99,11 +101,8 @@ SCHEDULES = {
         "run; back_up a; pause a Prepare; resume run ab; back_up b; unpause; restore a +0; "
         "restore b +0; resume run ab",
     ),
-    "disk check": (
-        TWO_NODES._replace(is_directory_local=True),
-        "run; back_up a; crash a +0; erase_mirrors b x +0; boot b +0; restore a",
-    ),
-    "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; boot b; boot a; resume run ab"),
+    "disk check": (TWO_NODES, RESTART_WITHOUT_MIRROR),
+    "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; boot a; resume run ab"),
     "acknowledged sequence": (TWO_HOSTS, f"{RESTORED_STORE_AND_IMAGE}; resume run ab"),
     "synced version": (TWO_HOSTS, RESTORE_WITHOUT_MIRROR),
     "retained version": (
@@ -112,7 +111,7 @@ SCHEDULES = {
     ),
     "read quorum of an epoch": (
         TWO_NODES,
-        "run; back_up a; crash a +0; erase_mirrors b x +0; boot b +0; pause a Read; restore a +0; "
+        "run; back_up a; crash a +0; erase_mirrors b x +0; pause a Read; restore a +0; "
         "resume run abc; unpause",
     ),
     "read quorum of a node": (
@@ -214,10 +213,12 @@ def test_failovers_converge_on_a_serving_epoch(text, expected_server):
 @pytest.mark.parametrize("rule", DEFECTS)
 def test_disabled_rule_causes_a_violation(monkeypatch, rule):
     schedules = list_schedules(*SCHEDULES[rule])
-    monkeypatch.setattr(*DEFECTS[rule])
-    failing = next((item for item in schedules if check_schedule(item).is_violation), None)
+    if rule in COVERED_RULES:
+        monkeypatch.setattr(*DEFECTS["acknowledged sequence"])
+    with monkeypatch.context() as patches:
+        patches.setattr(*DEFECTS[rule])
+        failing = next((item for item in schedules if check_schedule(item).is_violation), None)
     assert failing
-    monkeypatch.undo()
     count_outcomes([failing, *schedules[:5]])
 
 

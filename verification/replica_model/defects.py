@@ -81,10 +81,6 @@ def skip_mirrors_after_restart(selection, can_skip=ReplicaSelection.can_skip_mir
     return can_skip(copy)
 
 
-def omit_acknowledged_sequence(machine, node, is_mirror, get_state=Machine.get_replica_state):
-    return replace(get_state(machine, node, is_mirror), acknowledged_sequence=0)
-
-
 def ignore_epochs(candidate, owner, history, _):
     term = max(owner.term, history.term)
     return None if candidate == owner or candidate.term > term else term
@@ -133,7 +129,7 @@ DEFECTS = {
     "retained version": (restore_guard, "is_behind", lambda *_: False),
     "read quorum of an epoch": (commit_extents, "has_read_quorum", lambda *_: True),
     "read quorum of a node": (quorum, "has_read_quorum", lambda *_: True),
-    "acknowledged sequence": (Machine, "get_replica_state", omit_acknowledged_sequence),
+    "acknowledged sequence": (restore_guard, "select_acknowledged_sequence", lambda *_: 0),
     "verified store": (ReplicaSelection, "can_skip_mirrors", skip_mirrors_after_restart),
     "other members": (ReplicaSelection, "_may_have_other_members", lambda *_: False),
     "mirrored commit": (quorum, "find_mirrored_sequence", lambda *_: 1 << 60),
