@@ -16,4 +16,4 @@
   opened without its acknowledged frame now saves the number in `control/lost-frames/`.
 - **Limit:** A reboot before any process has opened the restored replica loses the evidence. A refused `resume` opens none.
 - **Model:** The oracle counts an opened replica's acknowledgements as a witness. This rule also protects the schedules of four other rules, whose tests therefore disable it.
-- **Test:** `test_restored_host_reveals_that_the_rebooted_ones_are_backups_too` in `tests/cluster/test_restore_detection.py`.
+- **Test:** `test_restored_host_reveals_that_a_rebooted_one_is_a_backup_too` in `tests/cluster/test_restore_detection.py`.

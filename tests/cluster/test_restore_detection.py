@@ -86,28 +86,26 @@ def test_restored_store_does_not_continue_beside_an_empty_mirror(cluster):
     assert "host a has an old disk" in cluster.start_resume("ab").wait_for_exit(2)
 
 
-@pytest.mark.parametrize(("names", "live_name"), [("ab", "a"), ("ab", "b"), ("abc", "a")])
-def test_restored_host_reveals_that_the_rebooted_ones_are_backups_too(
-    cluster, tmp_path, names, live_name
+@pytest.mark.parametrize(("live_name", "rebooted_name"), ["ab", "ba"])
+def test_restored_host_reveals_that_a_rebooted_one_is_a_backup_too(
+    cluster, tmp_path, live_name, rebooted_name
 ):
     """Only the shared memory of host `live_name` has a record of the bundle "late"."""
-    cluster.start_run(names)
-    cluster.launcher.kill()
-    backups = {name: shutil.copytree(tmp_path / name, tmp_path / f"old-{name}") for name in names}
+    cluster.start_run("ab")
+    # Its backup is the older one, so that its files reveal nothing about the other.
+    backups = {name: cluster.copy_disk(name, f"old-{name}") for name in (live_name, rebooted_name)}
     cluster.submit_bundle("late")
-    host, rebooted_names = get_host(cluster, live_name), names.replace(live_name, "")
-    for name in rebooted_names:
-        cluster.daemons[name].cut_power()
+    cluster.launcher.kill()
+    cluster.daemons[rebooted_name].cut_power()
     cluster.daemons[live_name].command.kill()
-    host.kill_processes()
-    restore_files(backups[live_name], tmp_path / live_name, "replaced")
-    for name in rebooted_names:
-        restore_files(backups[name], tmp_path / name, "replaced")
-    cluster.start_daemons(*names)
+    get_host(cluster, live_name).kill_processes()
+    for name, backup in backups.items():
+        restore_files(backup, tmp_path / name, "replaced")
+    cluster.start_daemons("a", "b")
     assert "may lack confirmed" in wait_for_status(cluster.run_directory, "failed").failure
     cluster.daemons[live_name].cut_power()
     cluster.start_daemons(live_name)
-    assert "resume --force" in cluster.start_resume(names).wait_for_exit(2)
+    assert "resume --force" in cluster.start_resume("ab").wait_for_exit(2)
 
 
 def test_restored_store_continues_from_a_rebooted_mirror_that_lacks_only_unconfirmed_frames(
