@@ -11,7 +11,7 @@
 - **Rejected on paper:** A store's last synced frame as the bound: it syncs up to four frames while its mirror is down, so a reboot of that mirror and
   a restore would need `--force`. A mirror's `confirmed_sequence`: it lacks the last commit, which is the one that an idle run loses.
 - **Cost:** One more `pwrite` to shared memory per commit and replica. A mirror can be one frame ahead of its store. If the store's host loses power just then, and that
-  mirror is restored or deleted before they meet, the run needs `--force`, although nothing is lost.
+  mirror is restored or deleted before they meet, the run needs `--force`, although nothing is lost. A mirror's frames of an epoch that never started count likewise.
 - **Wrong guess:** The first version kept the number only in shared memory. The run failed, but passed after a reboot and `resume` (model). A replica that is
   opened without its acknowledged frame now saves the number in `control/lost-frames/`.
 - **Limit:** A reboot before any process has opened the restored replica loses the evidence. A refused `resume` opens none.
