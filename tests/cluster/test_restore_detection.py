@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import secrets
 import shutil
 import signal
 from pathlib import Path
@@ -9,7 +10,7 @@ from unittest.mock import patch
 
 import pytest
 
-from lighttime.client import Client
+from lighttime.client import Client, NodeUnreachableError
 from lighttime.cluster.launch.epoch_change import renew_epoch
 from lighttime.cluster.local.inventory import read_commit_extents
 from lighttime.cluster.local.process_lock import is_process_alive
@@ -83,6 +84,45 @@ def test_restored_store_does_not_continue_beside_an_empty_mirror(cluster):
         shutil.rmtree(get_host(cluster, "b").state.mirror_directory)
     assert "may lack confirmed" in wait_for_status(cluster.run_directory, "failed").failure
     assert "host a has an old disk" in cluster.start_resume("ab").wait_for_exit(2)
+
+
+@pytest.mark.parametrize(("live_name", "rebooted_name"), ["ab", "ba"])
+def test_restored_host_reveals_that_a_rebooted_one_is_a_backup_too(
+    cluster, tmp_path, live_name, rebooted_name
+):
+    """Only the shared memory of host `live_name` has a record of the bundle "late"."""
+    cluster.start_run("ab")
+    # Its backup is the older one, so that its files reveal nothing about the other.
+    backups = {name: cluster.copy_disk(name, f"old-{name}") for name in (live_name, rebooted_name)}
+    cluster.submit_bundle("late")
+    cluster.launcher.kill()
+    cluster.daemons[rebooted_name].cut_power()
+    cluster.daemons[live_name].command.kill()
+    get_host(cluster, live_name).kill_processes()
+    for name, backup in backups.items():
+        restore_files(backup, tmp_path / name, "replaced")
+    cluster.start_daemons("a", "b")
+    assert "may lack confirmed" in wait_for_status(cluster.run_directory, "failed").failure
+    cluster.daemons[live_name].cut_power()
+    cluster.start_daemons(live_name)
+    assert "resume --force" in cluster.start_resume("ab").wait_for_exit(2)
+
+
+def test_restored_store_continues_from_a_rebooted_mirror_that_lacks_only_unconfirmed_frames(
+    cluster,
+):
+    cluster.start_run("ab")
+    backup = cluster.copy_disk("a", "backup")
+    cluster.submit_bundle("late")
+    cluster.daemons["b"].cut_power()
+    with Client(cluster.run_directory, timeout=1) as client, pytest.raises(NodeUnreachableError):
+        client.submit("rover", "earth", b"unconfirmed")
+    host = get_host(cluster, "a")
+    with hold_nodes(host):
+        restore_stores(backup, host)
+    cluster.start_daemons("b")
+    cluster.submit_bundle("last")
+    cluster.check_bundles()
 
 
 def test_second_restore_is_detected(cluster, tmp_path):
@@ -159,7 +199,7 @@ def test_restore_is_detected_after_a_store_has_become_a_mirror(cluster):
 def test_closed_run_leaves_no_versions(cluster, names):
     cluster.start_run(names)
     states = [get_host(cluster, name).state for name in names]
-    assert any(any(state.version_directory.iterdir()) for state in states)
+    assert any(any(state.version_directory.glob("*.version")) for state in states)
     cluster.check_bundles()
     wait_until(
         lambda: not any(state.version_directory.exists() for state in states),
@@ -167,8 +207,31 @@ def test_closed_run_leaves_no_versions(cluster, names):
     )
 
 
-@pytest.mark.parametrize("is_backup", [False, True])
-def test_versions_apply_to_a_directory_that_replaces_the_run(cluster, is_backup):
+@pytest.mark.parametrize("event", ["start", "exit", "next run"])
+def test_daemon_deletes_only_the_versions_of_its_deleted_runs(tmp_path, event):
+    registry = RunRegistry(tmp_path / "a", b"key")
+    deleted, kept = (registry.create_run(secrets.token_hex(8)).state for _ in range(2))
+    foreign = RunRegistry(tmp_path / "b", b"key").create_run(deleted.run_id).state
+    with contextlib.ExitStack() as stack:
+        for state in (deleted, kept, foreign):
+            state.create_version_directory()
+            stack.callback(state.remove_version_directory)
+        for state in (deleted, foreign):
+            state.directory.rename(tmp_path / f"deleted-{state.directory.parents[1].name}")
+        if event == "start":
+            RunRegistry(tmp_path / "a", b"key")
+        elif event == "exit":
+            registry.close()
+        else:
+            registry.create_run(secrets.token_hex(8))
+        states = deleted, kept, foreign
+        assert [state.version_directory.exists() for state in states] == [False, True, True]
+
+
+@pytest.mark.parametrize(
+    ("is_backup", "is_daemon_down"), [(False, False), (True, False), (True, True)]
+)
+def test_versions_apply_to_a_directory_that_replaces_the_run(cluster, is_backup, is_daemon_down):
     cluster.start_run("ab")
     source = cluster.copy_disk("b", "backup")
     cluster.submit_bundle("late")
@@ -184,6 +247,8 @@ def test_versions_apply_to_a_directory_that_replaces_the_run(cluster, is_backup)
         source = shutil.copytree(daemon.directory, cluster.testbed.directory / "copy")
     state.directory.rename(cluster.testbed.directory / "original")
     (source / "runs" / state.run_id).rename(state.directory)
+    if is_daemon_down:
+        registry = RunRegistry(daemon.directory, b"key")
     assert read_commit_extents(registry.find_run(state.run_id).state, 0).has_suspects() == is_backup
     assert not state.version_directory.exists()
 
@@ -205,5 +270,5 @@ def test_forced_epoch_ends_the_suspicion_of_a_backup(cluster):
     cluster.move_run("bcd")
     assert not host.state.old_disk_path.exists()
     extents = read_commit_extents(host.state, host.get_status().epoch)
-    assert extents.replicas
+    assert extents.replicas.keys() == {0, 1}
     assert not extents.has_suspects()

@@ -76,6 +76,7 @@ class Disk:
     witnesses: dict[tuple[int, int], WitnessedFrame] = field(default_factory=dict)
     has_old_disk_marker: bool = False
     exempt_nodes: frozenset[int] = frozenset()  # in that marker
+    lost_sequences: dict[tuple[int, bool], int] = field(default_factory=dict)  # as `versions`
 
     def copy_files(self) -> Self:
         return replace(self, **{k: dict(v) for k, v in vars(self).items() if isinstance(v, dict)})
@@ -174,6 +175,7 @@ class Machine(Voter):
     # Of each `RestoreGuard`, by node and whether the replica is a mirror.
     versions: dict[tuple[int, bool], tuple[int, int]] = field(default_factory=dict)
     retained_versions: dict[tuple[int, bool], tuple[int, int, int]] = field(default_factory=dict)
+    acknowledged_sequences: dict[tuple[int, bool], int] = field(default_factory=dict)
     installed_epoch: int | None = None  # since the daemon started
 
     def get_inventory(self) -> HostInventory:
@@ -187,8 +189,15 @@ class Machine(Voter):
         is_disk_old = disk.has_old_disk_marker and node not in disk.exempt_nodes
         host = replica.identity_host or self.get_name()
         state = ReplicaState(replica.history, replica.identity_epoch, host, not is_mirror)
+        sequence = self._get_acknowledged_sequence(node, is_mirror, replica.history)
+        state = structs.replace(state, acknowledged_sequence=sequence)
         is_restored = self.is_behind(node, is_mirror)
         return restore_guard.classify_replica(state, version, is_restored or is_disk_old)
+
+    def _get_acknowledged_sequence(self, node: int, is_mirror: bool, history: History) -> int:
+        records = self.acknowledged_sequences, self.disk.lost_sequences
+        retained, lost = (record.get((node, is_mirror), 0) for record in records)
+        return restore_guard.select_acknowledged_sequence(history, retained, lost)
 
     def is_behind(self, node: int, is_mirror: bool) -> bool:
         history = self.disk.get_replicas(is_mirror).get(node, Replica()).history
@@ -200,6 +209,8 @@ class Machine(Voter):
         has_evidence = (node, is_mirror) in self.versions or self.is_behind(node, is_mirror)
         if state.is_suspect and has_evidence and state.history.sequence:
             self.mark_disk()
+        if state.acknowledged_sequence > state.history.sequence:
+            self.disk.lost_sequences[node, is_mirror] = state.acknowledged_sequence
         return state
 
     def mark_disk(self) -> None:
@@ -207,7 +218,7 @@ class Machine(Voter):
 
     def get_commit_extents(self, min_epoch: int) -> CommitExtents:
         """The steps of `inventory.read_commit_extents`."""
-        disk, extents = self.disk, CommitExtents(min_epoch, {}, {}, set())
+        disk, extents = self.disk, CommitExtents(min_epoch, {}, {}, set(), {})
         for node in range(len(disk.layout.node_names) if disk.layout else 0):
             witnessed = disk.witnesses.get((node, 0), WitnessedFrame())
             sequences = [disk.watermarks.get(node, NO_FRAME).sequence, witnessed.frame.sequence]
@@ -221,6 +232,10 @@ class Machine(Voter):
                     if is_mirror and state.history.confirmed_sequence:
                         sequences.append(state.history.sequence)
             extents.acknowledged[node] = max(sequences)
+            extents.retained_sequences[node] = max(
+                self._get_acknowledged_sequence(node, is_mirror, History())
+                for is_mirror in (False, True)
+            )
         return extents
 
     def kill_processes(self) -> None:
@@ -253,6 +268,8 @@ class Machine(Voter):
             self.retained_versions.pop((node, True), None)
             if version := self.retained_versions.pop((node, False), None):
                 self.retained_versions[node, True] = version
+            sequences = self.acknowledged_sequences
+            sequences[node, True] = sequences.pop((node, False), 0)
 
     def get_status(self) -> HostStatus:
         disk = self.disk
@@ -378,4 +395,5 @@ class Cluster:
     def restart_daemon(self, machine: Machine) -> None:
         machine.kill_processes()
         machine.installed_epoch, machine.retained_versions = None, {}
+        machine.acknowledged_sequences = {}
         machine.is_trusted, machine.incarnation = False, str(next(self.numbers))
