@@ -1,10 +1,11 @@
 """Reserves a path for each submission of a sparse forecast (journal/reservations.md)."""
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from dataclasses import replace
-from itertools import pairwise
-from typing import Final
+from itertools import groupby, pairwise
+from operator import attrgetter
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -21,25 +22,42 @@ from lighttime.solvers.route_samples import limit_fragment_sizes
 _MAX_ROUND_SIZE: Final = 200_000
 _MAX_WINDOW_COUNT: Final = 40_000
 _MAX_SUBMISSION_COUNT: Final = 2000
-_MAX_ROUND_COUNT: Final = 8
+_MAX_ROUND_COUNT: Final = 7
 _MAX_FAILURE_COUNT: Final = 32  # in one round; with more, the plan counts as overloaded
 # The best round may leave this many submissions to late binding.
 _MAX_UNRESERVED_COUNT: Final = 3
 # A submission that has not fitted in this many rounds also precedes the expedited ones.
 _PRECEDENCE_FAILURE_COUNT: Final = 2
-# A submission takes the first whose path meets its due time, or else the first that has a path.
-_MARGINS: Final = (
+_ONE_WINDOW_MARGINS: Final = (
     Margins(True, False),
     Margins(False, False),
     Margins(False, False, 1e-2),
     Margins(False, False, 1e-2, False),
 )
 _SPANNING_MARGINS: Final = Margins(False, False, 1e-2, needs_one_window=False)
-# For a submission whose paths with time for repairs are all late. That fallback is not reserved.
-_NO_REPAIR_MARGINS: Final = Margins(False, False, math.inf)
+# For a submission whose path with time for repairs is late. That fallback is not reserved.
+_NO_REPAIR_MARGINS: Final = _SPANNING_MARGINS._replace(failure_probability=math.inf)
 _CHEAPEST_MARGINS: Final = Margins(needs_prompt_report=False)
 
 _Paths = dict[Submission, list[Transfer]]
+
+
+class _Strategy(NamedTuple):
+    # A submission takes the first whose path meets its due time, or else the first that has a path.
+    margins: tuple[Margins, ...]
+    airtime_factor: float
+    orders_by_expiry: bool = False  # instead of by due time
+    defers_late: bool = False  # a late submission is reserved after the others of its priority
+
+
+_ONE_WINDOW: Final = _Strategy(_ONE_WINDOW_MARGINS, AIRTIME_FACTOR)
+_SPANNING: Final = _Strategy((_SPANNING_MARGINS,), AIRTIME_FACTOR, orders_by_expiry=True)
+_TIMELY: Final = _Strategy((_SPANNING_MARGINS,), 1, defers_late=True)
+
+
+class _Schedule(NamedTuple):
+    resources: Resources
+    paths: _Paths
 
 
 def build_reservation_table(
@@ -61,52 +79,25 @@ def build_reservation_table(
         return None
     plan = replace(plan, flows=limit_fragment_sizes(plan, settings, tables))
     planner = _Planner(plan, settings, search, tables["hop_costs"].tolist())
-    submissions = list(planner.cheapest_routes)
-    failure_counts: Counter[Submission] = Counter()
-    best: tuple[Resources, _Paths] | None = None
-    min_failure_count = _MAX_UNRESERVED_COUNT + 1
-    # Round 0 tries the cheapest routes. After round 1, submissions that did not fit go first.
-    for round_index in range(_MAX_ROUND_COUNT):
-        submissions.sort(
-            key=lambda item: (
-                item.priority != EXPEDITED and failure_counts[item] < _PRECEDENCE_FAILURE_COUNT,
-                -failure_counts[item],
-                -item.priority,
-                planner.due_times[item],
-            )
-        )
-        resources = Resources(plan, settings, search.windows)
-        max_failure_count = _MAX_FAILURE_COUNT if round_index else 0
-        paths = planner.reserve_paths(resources, submissions, max_failure_count, not round_index)
-        failures = [submission for submission in submissions if submission not in paths]
-        if not round_index and not failures:
-            return {}
-        if round_index:
-            failure_counts.update(failures)
-            if len(failures) < min_failure_count:
-                best, min_failure_count = (resources, paths), len(failures)
-        # These did not fit even ahead of all others, so another round would not help them.
-        is_final = all(failure_counts[item] > _PRECEDENCE_FAILURE_COUNT for item in failures)
-        if is_final or (round_index and len(failures) > _MAX_FAILURE_COUNT):
-            break
-    if not best or not best[1]:
-        best = planner.reserve_all_paths(submissions)
-        return best and {"reservations": _tabulate_paths(*best)}
-    # For late paths, try several windows, then no airtime margin, and then no time for repairs.
-    for factor, may_omit_repairs in ((AIRTIME_FACTOR, False), (1, False), (AIRTIME_FACTOR, True)):
-        if late_count := planner.count_late(best[1]):
-            resources = Resources(plan, settings, search.windows, airtime_factor=factor)
-            paths = planner.reserve_paths(
-                resources, submissions, may_span=True, may_omit_repairs=may_omit_repairs
-            )
-            if paths.keys() >= best[1].keys() and planner.count_late(paths) < late_count:
-                best = resources, paths
-    _reserve_spanning_paths(*best, submissions)
-    if len(best[1]) < len(submissions):
-        # Unreserved submissions are sent after reserved ones, even if only a margin excluded them.
-        best = planner.reserve_all_paths(submissions) or best
-    if _favors_minority(best[1], submissions):
+    if planner.fits_cheapest_routes():
+        return {}
+    submissions = list(planner.due_times)
+    best = planner.search_schedule(_ONE_WINDOW)
+    if len(best.paths) < len(submissions) - _MAX_UNRESERVED_COUNT:
+        best.paths.clear()
+    elif best.paths:
+        _reserve_spanning_paths(*best, planner.sort_submissions(_ONE_WINDOW, Counter()))
+    # Unreserved submissions are sent after reserved ones, even if only a margin excluded them.
+    for strategy in (_SPANNING, _SPANNING._replace(airtime_factor=1)):
+        if len(best.paths) < len(submissions):
+            other = planner.search_schedule(strategy)
+            best = other if len(other.paths) == len(submissions) else best
+    if not best.paths or _favors_minority(best.paths, submissions):
         return None
+    if len(best.paths) == len(submissions) and (late_count := planner.count_late(best.paths)):
+        other = planner.search_schedule(_TIMELY, late_count)
+        if len(other.paths) == len(submissions) and planner.count_late(other.paths) < late_count:
+            best = other
     return {"reservations": _tabulate_paths(*best)}
 
 
@@ -157,7 +148,7 @@ class _Planner:
     ) -> None:
         self._plan, self._settings, self._windows = plan, settings, search.windows
         # The next hop by node, for each submission that has a timely route.
-        self.cheapest_routes: dict[Submission, dict[int, int]] = {}
+        self._cheapest_routes: dict[Submission, dict[int, int]] = {}
         self.due_times: dict[Submission, int] = {}
         for item in _list_submissions(plan, settings):
             hop_cost = hop_costs[item.priority == EXPEDITED]
@@ -166,7 +157,7 @@ class _Planner:
             )
             if windows:
                 nodes = [item.source, *map(search.get_receiver, windows)]
-                self.cheapest_routes[item] = dict(pairwise(nodes))
+                self._cheapest_routes[item] = dict(pairwise(nodes))
                 flow = plan.flows[item.stream]
                 latency = flow.get_deadlines(np.array([item.sequence])).item(0)
                 due_time = min(flow.get_time(item.sequence) + latency, item.deadline)
@@ -176,59 +167,102 @@ class _Planner:
     def count_late(self, paths: _Paths) -> int:
         return sum(path[-1].arrival > self.due_times[item] for item, path in paths.items())
 
-    def reserve_all_paths(self, submissions: list[Submission]) -> tuple[Resources, _Paths] | None:
-        """Return a schedule of all `submissions` in which a hop may take several windows."""
-        submissions = sorted(submissions, key=lambda item: (-item.priority, self.due_times[item]))
-        for factor in (AIRTIME_FACTOR, 1):
-            resources = Resources(self._plan, self._settings, self._windows, airtime_factor=factor)
-            paths = self.reserve_paths(resources, submissions, max_failure_count=0, may_span=True)
-            if len(paths) == len(submissions):
-                return resources, paths
-        return None
+    def fits_cheapest_routes(self) -> bool:
+        resources = self._create_resources(AIRTIME_FACTOR)
+        for item in self.sort_submissions(_ONE_WINDOW, Counter()):
+            resources.stores[item.source].add_charge(item.time, item.time + 1, -item.charge)
+            path = resources.find_path(item, _CHEAPEST_MARGINS, self._cheapest_routes[item])
+            if not path:
+                return False
+            resources.reserve_path(item, path)
+        return True
 
-    def reserve_paths(
-        self,
-        resources: Resources,
-        submissions: list[Submission],
-        max_failure_count: int = _MAX_FAILURE_COUNT,
-        is_cheapest: bool = False,
-        may_span: bool = False,
-        may_omit_repairs: bool = False,
-    ) -> _Paths:
-        """Return the paths of those of `submissions` that fit, reserved in their order.
+    def sort_submissions(
+        self, strategy: _Strategy, failure_counts: Counter[Submission]
+    ) -> list[Submission]:
+        return sorted(
+            self.due_times,
+            key=lambda item: (
+                item.priority != EXPEDITED and failure_counts[item] < _PRECEDENCE_FAILURE_COUNT,
+                -failure_counts[item],
+                -item.priority,
+                item.deadline if strategy.orders_by_expiry else 0,
+                self.due_times[item],
+            ),
+        )
 
-        With `is_cheapest`, only the cheapest routes count.
-        With `may_span`, a hop takes several windows if only that meets the due time.
-        With `may_omit_repairs`, only the first transmission must meet it, if nothing else does.
+    def search_schedule(self, strategy: _Strategy, max_late_count: float = math.inf) -> _Schedule:
+        """Return the round with the most paths. Submissions that did not fit go first in the next.
+
+        One that did not fit after its deferral first returns to its own rank.
+        The search ends early once a round has `max_late_count` late paths.
         """
-        stores = resources.stores
-        # A refusal is final, so earlier paths must leave space for each submission at its source.
-        for item in submissions:
-            stores[item.source].add_charge(item.time, item.time + 1, item.charge)
-        paths: _Paths = {}
-        for count, item in enumerate(submissions, 1):
-            stores[item.source].add_charge(item.time, item.time + 1, -item.charge)
-            if is_cheapest:
-                path = resources.find_path(item, _CHEAPEST_MARGINS, self.cheapest_routes[item])
-            else:
-                path = self._find_path(resources, item, may_span, may_omit_repairs)
-            if path:
-                paths[item] = path
-                resources.reserve_path(item, path)
-            elif count - len(paths) > max_failure_count:
+        failure_counts: Counter[Submission] = Counter()
+        deferrable = set(self.due_times if strategy.defers_late else ())
+        best = _Schedule(self._create_resources(strategy.airtime_factor), {})
+        for _ in range(_MAX_ROUND_COUNT):
+            submissions = self.sort_submissions(strategy, failure_counts)
+            schedule, deferred = self._reserve_paths(strategy, submissions, deferrable)
+            if len(schedule.paths) > len(best.paths):
+                best = schedule
+            failures = self.due_times.keys() - schedule.paths.keys()
+            failure_counts.update(failures - deferred)
+            deferrable -= failures
+            if (
+                # These did not fit even ahead of all others, so another round would not help them.
+                all(failure_counts[item] > _PRECEDENCE_FAILURE_COUNT for item in failures)
+                or len(failures) > _MAX_FAILURE_COUNT
+                or self.count_late(schedule.paths) >= max_late_count
+            ):
                 break
-        return paths
+        return best
+
+    def _create_resources(self, airtime_factor: float) -> Resources:
+        resources = Resources(self._plan, self._settings, self._windows, airtime_factor)
+        # A refusal is final, so earlier paths must leave space for each submission at its source.
+        for item in self.due_times:
+            resources.stores[item.source].add_charge(item.time, item.time + 1, item.charge)
+        return resources
+
+    def _reserve_paths(
+        self, strategy: _Strategy, submissions: list[Submission], deferrable: set[Submission]
+    ) -> tuple[_Schedule, set[Submission]]:
+        """Reserve `submissions` in their order. Also return the deferred ones of `deferrable`."""
+        resources = self._create_resources(strategy.airtime_factor)
+        schedule, failure_count = _Schedule(resources, {}), 0
+        deferred: set[Submission] = set()
+        for _, group in groupby(submissions, attrgetter("priority")):
+            pending = deque(group)
+            while pending and failure_count <= _MAX_FAILURE_COUNT:
+                item = pending.popleft()
+                store = resources.stores[item.source]
+                store.add_charge(item.time, item.time + 1, -item.charge)
+                path = self._find_path(resources, item, strategy)
+                if not path:
+                    failure_count += 1
+                elif (
+                    path[-1].arrival > self.due_times[item]
+                    and item in deferrable
+                    and item not in deferred
+                ):
+                    store.add_charge(item.time, item.time + 1, item.charge)
+                    deferred.add(item)
+                    pending.append(item)
+                else:
+                    schedule.paths[item] = path
+                    resources.reserve_path(item, path)
+        return schedule, deferred
 
     def _find_path(
-        self, resources: Resources, submission: Submission, may_span: bool, may_omit_repairs: bool
+        self, resources: Resources, submission: Submission, strategy: _Strategy
     ) -> list[Transfer]:
         late_path: list[Transfer] = []  # with the strictest margins, if none meets the due time
-        for margins in (*_MARGINS, _SPANNING_MARGINS) if may_span else _MARGINS:
+        for margins in strategy.margins:
             path = resources.find_path(submission, margins, None)
             if path and path[-1].arrival <= self.due_times[submission]:
                 return path
             late_path = late_path or path
-        if late_path and may_omit_repairs:
+        if late_path and strategy.defers_late:
             path = resources.find_path(submission, _NO_REPAIR_MARGINS, None)
             if path and path[-1].arrival <= self.due_times[submission]:
                 return path
