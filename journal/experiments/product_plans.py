@@ -23,15 +23,21 @@ def draw_contacts(random, relays, rovers):
         duration, rate = random.choice([600, 1200, 3600]), random.choice([1e5, 2e5, 5e5])
         inbound_size = outbound_size = 0
         for time in draw_starts(random, duration, 600, random.choice([3000, 6000, 12_000])):
-            contacts += make_bidirectional_contacts(relay, "earth", time, time + duration, rate, delay, loss)
+            contacts += make_bidirectional_contacts(
+                relay, "earth", time, time + duration, rate, delay, loss
+            )
             outbound_size += duration * rate / 8
         for time in draw_starts(random, 1200, 3000, 15_000) if random.random() < 0.25 else []:
-            contacts += make_bidirectional_contacts(relay, "earth", time, time + 1200, 2e5, delay * 1.5, loss, "ka")
+            contacts += make_bidirectional_contacts(
+                relay, "earth", time, time + 1200, 2e5, delay * 1.5, loss, "ka"
+            )
             outbound_size += 1200 * 2e5 / 8
         for rover in rovers:
             rate = random.choice([3e5, 1e6, 2e6])
             for time in draw_starts(random, 600, 600, random.choice([3000, 8000, 15_000])):
-                contacts += make_bidirectional_contacts(rover, relay, time, time + 600, rate, 0.01, loss)
+                contacts += make_bidirectional_contacts(
+                    rover, relay, time, time + 600, rate, 0.01, loss
+                )
                 inbound_size += 600 * rate / 8
         capacity += min(inbound_size, outbound_size)
     return contacts, capacity

@@ -47,12 +47,19 @@ class _Strategy(NamedTuple):
     margins: tuple[Margins, ...]
     airtime_factor: float
     orders_by_expiry: bool = False  # instead of by due time
-    defers_late: bool = False  # a late submission is reserved after the others of its priority
+    # A submission may omit the time for repairs to meet its due time. If it is still late, it is
+    # reserved after the others of its priority.
+    favors_due_times: bool = False
+    max_round_count: int = _MAX_ROUND_COUNT
 
 
 _ONE_WINDOW: Final = _Strategy(_ONE_WINDOW_MARGINS, AIRTIME_FACTOR)
-_SPANNING: Final = _Strategy((_SPANNING_MARGINS,), AIRTIME_FACTOR, orders_by_expiry=True)
-_TIMELY: Final = _Strategy((_SPANNING_MARGINS,), 1, defers_late=True)
+# A schedule that needs several rounds even without a margin tolerates no lost pass.
+_SPANNING_STRATEGIES: Final = tuple(
+    _Strategy((_SPANNING_MARGINS,), factor, orders_by_expiry=True, max_round_count=count)
+    for factor, count in ((AIRTIME_FACTOR, _MAX_ROUND_COUNT), (1.1, _MAX_ROUND_COUNT), (1, 1))
+)
+_TIMELY: Final = _Strategy((_SPANNING_MARGINS,), 1, favors_due_times=True)
 
 
 class _Schedule(NamedTuple):
@@ -88,7 +95,7 @@ def build_reservation_table(
     elif best.paths:
         _reserve_spanning_paths(*best, planner.sort_submissions(_ONE_WINDOW, Counter()))
     # Unreserved submissions are sent after reserved ones, even if only a margin excluded them.
-    for strategy in (_SPANNING, _SPANNING._replace(airtime_factor=1)):
+    for strategy in _SPANNING_STRATEGIES:
         if len(best.paths) < len(submissions):
             other = planner.search_schedule(strategy)
             best = other if len(other.paths) == len(submissions) else best
@@ -198,9 +205,9 @@ class _Planner:
         The search ends early once a round has `max_late_count` late paths.
         """
         failure_counts: Counter[Submission] = Counter()
-        deferrable = set(self.due_times if strategy.defers_late else ())
+        deferrable = set(self.due_times if strategy.favors_due_times else ())
         best = _Schedule(self._create_resources(strategy.airtime_factor), {})
-        for _ in range(_MAX_ROUND_COUNT):
+        for _ in range(strategy.max_round_count):
             submissions = self.sort_submissions(strategy, failure_counts)
             schedule, deferred = self._reserve_paths(strategy, submissions, deferrable)
             if len(schedule.paths) > len(best.paths):
@@ -262,7 +269,7 @@ class _Planner:
             if path and path[-1].arrival <= self.due_times[submission]:
                 return path
             late_path = late_path or path
-        if late_path and strategy.defers_late:
+        if late_path and strategy.favors_due_times:
             path = resources.find_path(submission, _NO_REPAIR_MARGINS, None)
             if path and path[-1].arrival <= self.due_times[submission]:
                 return path
