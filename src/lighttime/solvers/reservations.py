@@ -28,6 +28,8 @@ _MAX_FAILURE_COUNT: Final = 32  # in one round; with more, the plan counts as ov
 _MAX_UNRESERVED_COUNT: Final = 3
 # A submission that has not fitted in this many rounds also precedes the expedited ones.
 _PRECEDENCE_FAILURE_COUNT: Final = 2
+# A schedule gives up its margins for one with 1/n of its late paths.
+_MIN_LATENESS_GAIN: Final = 2
 _ONE_WINDOW_MARGINS: Final = (
     Margins(True, False),
     Margins(False, False),
@@ -102,8 +104,9 @@ def build_reservation_table(
     if not best.paths or _favors_minority(best.paths, submissions):
         return None
     if len(best.paths) == len(submissions) and (late_count := planner.count_late(best.paths)):
-        other = planner.search_schedule(_TIMELY, late_count)
-        if len(other.paths) == len(submissions) and planner.count_late(other.paths) < late_count:
+        max_count = late_count // _MIN_LATENESS_GAIN
+        other = planner.search_schedule(_TIMELY, max_count)
+        if len(other.paths) == len(submissions) and planner.count_late(other.paths) <= max_count:
             best = other
     return {"reservations": _tabulate_paths(*best)}
 
@@ -202,7 +205,7 @@ class _Planner:
         """Return the round with the most paths. Submissions that did not fit go first in the next.
 
         One that did not fit after its deferral first returns to its own rank.
-        The search ends early once a round has `max_late_count` late paths.
+        The search ends early once a round has over `max_late_count` late paths.
         """
         failure_counts: Counter[Submission] = Counter()
         deferrable = set(self.due_times if strategy.favors_due_times else ())
@@ -219,7 +222,7 @@ class _Planner:
                 # These did not fit even ahead of all others, so another round would not help them.
                 all(failure_counts[item] > _PRECEDENCE_FAILURE_COUNT for item in failures)
                 or len(failures) > _MAX_FAILURE_COUNT
-                or self.count_late(schedule.paths) >= max_late_count
+                or self.count_late(schedule.paths) > max_late_count
             ):
                 break
         return best
