@@ -5,7 +5,7 @@ Their sessions showed repairs of one segment that waited through a whole 50-minu
 counted on another station's track, while each new block of the backlog had the end of this pass.
 
 **Method.** Shares of the independent bound on the worst relay plans of seeds 3000 to 3035, six without outages and eight with; a mean moves by about 0.3 by chance.
-*Product plans* are those of [product_plans.py](experiments/product_plans.py); a third of them are overloaded.
+*Product plans* are those of [product_plans.py](../tests/support/product_plans.py); a third of them are overloaded.
 
 ## Each change by itself
 

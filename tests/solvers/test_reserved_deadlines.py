@@ -169,3 +169,22 @@ def test_products_that_each_need_several_passes_are_reserved():
     node, _, sequence, *_ = run_config.routing_tables["reservations"]
     assert sorted(sequence[node == 0]) == list(range(6))
     assert audit_ledgers(run_config, run_in_process(run_config)).is_fully_delivered
+
+
+@pytest.mark.parametrize("loss", [0, 0.001])
+def test_late_product_takes_no_airtime_of_timely_ones(loss):
+    # The first track carries 27 MB. `large` misses it in any order, and the others fit without it.
+    contacts = [
+        *make_bidirectional_contacts("rover", "earth", HOUR, 2 * HOUR, 60_000, 60, loss),
+        *make_bidirectional_contacts("rover", "earth", 10 * HOUR, 11 * HOUR, 60_000, 60, loss),
+        *make_bidirectional_contacts("rover", "earth", 20 * HOUR, 21 * HOUR, 60_000, 60, loss),
+    ]
+    flows = [
+        make_flow("rover", "earth", name="large", size=30_000_000, deadline=3 * HOUR),
+        make_flow("rover", "earth", name="small", size=4_000_000, count=6, deadline=4 * HOUR),
+    ]
+    run_config = make_run_config(contacts, flows, payload_mode="virtual")
+    assert "reservations" in run_config.routing_tables
+    summary = audit_ledgers(run_config, run_in_process(run_config))
+    assert summary.is_fully_delivered
+    assert [flow.late for flow in summary.flows] == [1, 0]

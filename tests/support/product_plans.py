@@ -1,4 +1,4 @@
-"""The random product plans of journal/repair-order.md. Import it from the repository's root."""
+"""Random relay plans with a few flows of large products. A third of them are overloaded."""
 
 from random import Random
 
