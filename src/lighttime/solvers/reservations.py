@@ -23,7 +23,6 @@ _MAX_ROUND_SIZE: Final = 200_000
 _MAX_WINDOW_COUNT: Final = 40_000
 _MAX_SUBMISSION_COUNT: Final = 2000
 _MAX_ROUND_COUNT: Final = 7
-_MAX_FAILURE_COUNT: Final = 32  # in one round; with more, the plan counts as overloaded
 # The best round may leave this many submissions to late binding.
 _MAX_UNRESERVED_COUNT: Final = 3
 # A submission that has not fitted in this many rounds also precedes the expedited ones.
@@ -52,14 +51,14 @@ class _Strategy(NamedTuple):
     # A submission may omit the time for repairs to meet its due time. If it is still late, it is
     # reserved after the others of its priority.
     favors_due_times: bool = False
-    max_round_count: int = _MAX_ROUND_COUNT
+    max_failure_count: int = 32  # in one round; with more, the plan counts as overloaded
 
 
 _ONE_WINDOW: Final = _Strategy(_ONE_WINDOW_MARGINS, AIRTIME_FACTOR)
-# A schedule that needs several rounds even without a margin tolerates no lost pass.
+# Without a margin, only one round runs: a schedule that needs more tolerates no lost pass.
 _SPANNING_STRATEGIES: Final = tuple(
-    _Strategy((_SPANNING_MARGINS,), factor, orders_by_expiry=True, max_round_count=count)
-    for factor, count in ((AIRTIME_FACTOR, _MAX_ROUND_COUNT), (1.1, _MAX_ROUND_COUNT), (1, 1))
+    _Strategy((_SPANNING_MARGINS,), factor, orders_by_expiry=True, max_failure_count=count)
+    for factor, count in ((AIRTIME_FACTOR, 8), (1.1, 8), (1, 0))
 )
 _TIMELY: Final = _Strategy((_SPANNING_MARGINS,), 1, favors_due_times=True)
 
@@ -210,7 +209,7 @@ class _Planner:
         failure_counts: Counter[Submission] = Counter()
         deferrable = set(self.due_times if strategy.favors_due_times else ())
         best = _Schedule(self._create_resources(strategy.airtime_factor), {})
-        for _ in range(strategy.max_round_count):
+        for _ in range(_MAX_ROUND_COUNT):
             submissions = self.sort_submissions(strategy, failure_counts)
             schedule, deferred = self._reserve_paths(strategy, submissions, deferrable)
             if len(schedule.paths) > len(best.paths):
@@ -221,7 +220,7 @@ class _Planner:
             if (
                 # These did not fit even ahead of all others, so another round would not help them.
                 all(failure_counts[item] > _PRECEDENCE_FAILURE_COUNT for item in failures)
-                or len(failures) > _MAX_FAILURE_COUNT
+                or len(failures) > strategy.max_failure_count
                 or self.count_late(schedule.paths) > max_late_count
             ):
                 break
@@ -243,7 +242,7 @@ class _Planner:
         deferred: set[Submission] = set()
         for _, group in groupby(submissions, attrgetter("priority")):
             pending = deque(group)
-            while pending and failure_count <= _MAX_FAILURE_COUNT:
+            while pending and failure_count <= strategy.max_failure_count:
                 item = pending.popleft()
                 store = resources.stores[item.source]
                 store.add_charge(item.time, item.time + 1, -item.charge)
