@@ -36,7 +36,6 @@ _ONE_WINDOW_MARGINS: Final = (
     Margins(False, False, 1e-2, False),
 )
 _SPANNING_MARGINS: Final = Margins(False, False, 1e-2, needs_one_window=False)
-# For a submission whose path with time for repairs is late. That fallback is not reserved.
 _NO_REPAIR_MARGINS: Final = _SPANNING_MARGINS._replace(failure_probability=math.inf)
 _CHEAPEST_MARGINS: Final = Margins(needs_prompt_report=False)
 
@@ -52,13 +51,17 @@ class _Strategy(NamedTuple):
     # reserved after the others of its priority.
     favors_due_times: bool = False
     max_failure_count: int = 32  # in one round; with more, the plan counts as overloaded
+    max_search_count: int = _MAX_SUBMISSION_COUNT  # submissions times rounds; limits the time
 
 
-_ONE_WINDOW: Final = _Strategy(_ONE_WINDOW_MARGINS, AIRTIME_FACTOR)
+_ONE_WINDOW: Final = _Strategy(
+    _ONE_WINDOW_MARGINS, AIRTIME_FACTOR, max_search_count=_MAX_ROUND_COUNT * _MAX_SUBMISSION_COUNT
+)
 # Without a margin, only one round runs: a schedule that needs more tolerates no lost pass.
-_SPANNING_STRATEGIES: Final = tuple(
-    _Strategy((_SPANNING_MARGINS,), factor, orders_by_expiry=True, max_failure_count=count)
-    for factor, count in ((AIRTIME_FACTOR, 8), (1.1, 8), (1, 0))
+_SPANNING_STRATEGIES: Final = (
+    _Strategy((_SPANNING_MARGINS,), AIRTIME_FACTOR, orders_by_expiry=True, max_failure_count=8),
+    _Strategy((_SPANNING_MARGINS,), 1.1, orders_by_expiry=True, max_failure_count=8),
+    _Strategy((*_ONE_WINDOW_MARGINS, _SPANNING_MARGINS), 1, max_failure_count=0),
 )
 _TIMELY: Final = _Strategy((_SPANNING_MARGINS,), 1, favors_due_times=True)
 
@@ -209,7 +212,7 @@ class _Planner:
         failure_counts: Counter[Submission] = Counter()
         deferrable = set(self.due_times if strategy.favors_due_times else ())
         best = _Schedule(self._create_resources(strategy.airtime_factor), {})
-        for _ in range(_MAX_ROUND_COUNT):
+        for _ in range(min(_MAX_ROUND_COUNT, strategy.max_search_count // len(self.due_times))):
             submissions = self.sort_submissions(strategy, failure_counts)
             schedule, deferred = self._reserve_paths(strategy, submissions, deferrable)
             if len(schedule.paths) > len(best.paths):
@@ -271,7 +274,10 @@ class _Planner:
             if path and path[-1].arrival <= self.due_times[submission]:
                 return path
             late_path = late_path or path
-        if late_path and strategy.favors_due_times:
+        # The repairs are not reserved, so the late path must show that they have a margin.
+        latency = late_path[-1].arrival - submission.time if late_path else math.inf
+        has_margin = AIRTIME_FACTOR * latency <= submission.deadline - submission.time
+        if has_margin and strategy.favors_due_times:
             path = resources.find_path(submission, _NO_REPAIR_MARGINS, None)
             if path and path[-1].arrival <= self.due_times[submission]:
                 return path
