@@ -62,6 +62,7 @@ _SPANNING_STRATEGIES: Final = (
     _Strategy((_SPANNING_MARGINS,), AIRTIME_FACTOR, orders_by_expiry=True, max_failure_count=8),
     _Strategy((_SPANNING_MARGINS,), 1.1, orders_by_expiry=True, max_failure_count=8),
     _Strategy((*_ONE_WINDOW_MARGINS, _SPANNING_MARGINS), 1, max_failure_count=0),
+    _Strategy((_SPANNING_MARGINS,), 1, orders_by_expiry=True, max_failure_count=0),
 )
 _TIMELY: Final = _Strategy((_SPANNING_MARGINS,), 1, favors_due_times=True)
 
