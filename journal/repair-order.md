@@ -77,4 +77,4 @@ The three worst plans that were bisected change at 36cd816c, which has two parts
 
 Neither was undone, because each prevents a loss. Refusing a schedule with late paths loses data on 10 of the 44 affected product plans of seeds 20,000 to 21,999.
 Refusing it only if no flow has a lifetime does so on 12 of 260 once their lifetimes are deadlines, because the plan's end binds; it then misses 12% fewer bytes.
-A choice between both planners needs a replay, as `tune` and `report` make.
+A choice between both planners needs a replay, as `tune` and `report` make. [Timely schedules](timely-schedules.md) later removed the cost of the first part.

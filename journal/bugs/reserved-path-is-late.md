@@ -21,5 +21,7 @@
 - **Third fix:** If a path is late, one more round lets a hop take several windows for a deadline. It is kept only if it reserves the same submissions and fewer are late.
   The two sets were not replayed; the row "A path may span passes" suggests that it removes few of the late submissions.
 - **Later:** The exception for cheapest routes that fit with several windows is deleted. Of 1,000 product plans it cost one a product, and saved 3 of 661 late submissions.
-- **Open:** Reservations still cost deadlines. The options that avoid most of that lose data in other plans, and delivery takes precedence.
-- **Test:** `tests/solvers/test_reserved_deadlines.py`.
+- **Redesign:** [Timely paths are reserved before late ones](../timely-schedules.md), which replaces the third fix.
+- **Open:** Single plans still have more late products than with `routing.planner=none`: 8 of 64 new weeks, against 29 that have fewer. So do product plans on average, whose
+  expiries limit the deferral: 2.0 against 1.8, where `none` loses data on 45 more of 391. Partial schedules and quotas do not defer late submissions.
+- **Test:** `tests/solvers/test_reserved_deadlines.py`, and an expected failure in `test_product_schedules.py`.

@@ -1,0 +1,8 @@
+# Nearly full plans without a complete schedule lose a product (open)
+
+- **Found by:** comparing product plans 20,000 to 22,999 with 224d6545, which delivers every byte of 11 that later lost data. Two of them now get a complete schedule.
+- **Cause:** The other nine get no reservations, and late binding or quotas lose one to four products. In six, a product has no path with time for repairs even on an idle network,
+  so no schedule is complete. Two more fit only after several rounds without an airtime margin, one of them also without time for repairs. For 21971, no order was found.
+- **Why it stays:** Reserving such paths [loses other plans](../timely-schedules.md#complete-schedules), and so do quotas for all of them.
+- **Related:** Plan 31574 has a partial schedule, and loses a product that the previous one delivered. It was not traced.
+- **Test:** `tests/solvers/test_product_schedules.py`, with three expected failures.
