@@ -46,7 +46,7 @@ The schedule with several windows per hop had one round. Rounds with margins of 
 
 | Rejected | Result |
 |---|---|
-| Rounds without any margin | 18 more of those plans complete. But 5 of 256 weeks then lose data under faults that quotas or no planner deliver, and 2 gain. |
+| Rounds without any margin | 18 more of those plans complete. But 4 of 256 weeks then lose data under faults that quotas or no planner deliver, and 2 gain. |
 | A path without time for repairs, if a submission has no other | Of the first 2,000 plans, 27 more complete and 8 no longer do. Four more weeks lose data. |
 | The same, only if it has none on an idle network | 13 more, 5 fewer |
 | Quotas for every plan without a schedule | Of 1,012 such plans, 28 more and 32 fewer |
