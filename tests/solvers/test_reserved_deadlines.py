@@ -173,14 +173,14 @@ def test_products_that_each_need_several_passes_are_reserved():
 
 @pytest.mark.parametrize("loss", [0, 0.001])
 def test_late_product_takes_no_airtime_of_timely_ones(loss):
-    # The first track carries 27 MB. `large` misses it in any order, and the others fit without it.
+    # The first track carries 27 MB. `large` is late in any order, and the others fit without it.
     contacts = [
         *make_bidirectional_contacts("rover", "earth", HOUR, 2 * HOUR, 60_000, 60, loss),
         *make_bidirectional_contacts("rover", "earth", 10 * HOUR, 11 * HOUR, 60_000, 60, loss),
         *make_bidirectional_contacts("rover", "earth", 20 * HOUR, 21 * HOUR, 60_000, 60, loss),
     ]
     flows = [
-        make_flow("rover", "earth", name="large", size=30_000_000, deadline=3 * HOUR),
+        make_flow("rover", "earth", name="large", size=20_000_000, deadline=1.5 * HOUR),
         make_flow("rover", "earth", name="small", size=4_000_000, count=6, deadline=4 * HOUR),
     ]
     run_config = make_run_config(contacts, flows, payload_mode="virtual")
