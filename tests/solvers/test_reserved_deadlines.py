@@ -176,8 +176,8 @@ def test_late_product_takes_no_airtime_of_timely_ones(loss):
     # The first track carries 27 MB. `large` is late in any order, and the others fit without it.
     contacts = [
         *make_bidirectional_contacts("rover", "earth", HOUR, 2 * HOUR, 60_000, 60, loss),
-        *make_bidirectional_contacts("rover", "earth", 10 * HOUR, 11 * HOUR, 60_000, 60, loss),
-        *make_bidirectional_contacts("rover", "earth", 20 * HOUR, 21 * HOUR, 60_000, 60, loss),
+        *make_bidirectional_contacts("rover", "relay", 10 * HOUR, 13 * HOUR, 60_000, 60, loss),
+        *make_bidirectional_contacts("relay", "earth", 10 * HOUR, 20 * HOUR),
     ]
     flows = [
         make_flow("rover", "earth", name="large", size=20_000_000, deadline=1.5 * HOUR),
