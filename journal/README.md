@@ -26,6 +26,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [compilation](compilation.md) | Compiling the core |
 | [confirmed-sequence](confirmed-sequence.md) | Keeping a store's confirmed sequence number outside the store |
 | [congested-plans](congested-plans.md) | Congested plans at 1,000 nodes |
+| [control](control.md) | Commands to a paced run |
 | [critical-path](critical-path.md) | The critical path of node processes |
 | [custody-bound](custody-bound.md) | The custody bound, and a limit that is no margin |
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |
@@ -58,6 +59,8 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [link-model](link-model.md) | Link types, shared antennas, linear delays and outages |
 | [links](links.md) | Links for other software |
 | [listed-ranges](listed-ranges.md) | Ranges of listed submissions |
+| [live-changes](live-changes.md) | Changes to a live run |
+| [live-page](live-page.md) | The live page, and the report of a run in progress |
 | [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
 | [ltp-events](ltp-events.md) | LTP returns events |
 | [migrations](migrations.md) | One package for the formats of earlier releases |
@@ -84,6 +87,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [reports](reports.md) | Reports and failure diagnosis |
 | [reservations](reservations.md) | Reserved paths for sparse forecasts |
 | [resource-estimates](resource-estimates.md) | Estimates of memory and disk |
+| [retained-objects](retained-objects.md) | Retained objects, boxed integers and unread records |
 | [route-search](route-search.md) | Route search and cache |
 | [routing-cost](routing-cost.md) | The cost of routing at 1,000 nodes |
 | [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |
@@ -110,6 +114,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [time-budget](time-budget.md) | Where the time goes |
 | [time-reference](time-reference.md) | Where a plan's times hold |
 | [timeline](timeline.md) | Timelines, and forking at a change |
+| [timely-schedules](timely-schedules.md) | Schedules that meet deadlines |
 | [tls](tls.md) | TLS between hosts |
 | [transfer-sizes](transfer-sizes.md) | Bundle and block sizes |
 | [transport](transport.md) | Transport |
