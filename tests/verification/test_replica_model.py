@@ -35,6 +35,9 @@ SECOND_EPOCH = "partition c; resume run ab; restore a +0; partition b run; unpau
 LOST_VOTE = "partition b; pause second Read a; heal"  # the request to b has been waiting
 RESTART_WITHOUT_MIRROR = "run; back_up a; crash a +0; erase_mirrors b x +0; restore a"
 RESTORE_WITHOUT_MIRROR = "run; back_up a; restore_replicas a +0; erase_mirrors b"
+# Only the shared memory of one host shows that both are backups.
+RESTORED_STORE_AND_IMAGE = "run; back_up a +0; back_up b; restore_replicas a +0; restore b"
+RESTORED_MIRROR_AND_IMAGE = "run; back_up a +0; back_up b; restore_replicas b +0; restore a"
 SECOND_RESTORE = (
     "run; back_up a; restore_replicas a +12; back_up a; restore_replicas a +0; crash b; "
     "resume run a"
@@ -46,6 +49,8 @@ LATE_SPARE = (
 RETURNED_MIRROR = (
     "run; stall_mirror b; back_up a; back_up c; stall_mirror d; restore a +0; restore c"
 )
+# The rule "acknowledged sequence" protects their schedules too, so it is disabled in their tests.
+COVERED_RULES = {"disk check", "old-disk marker", "retained version", "read quorum of an epoch"}
 # For each key of `DEFECTS`, a schedule that is safe only because of that rule.
 SCHEDULES = {
     "majority": (TWO_HOSTS, SPLIT_RUN),
@@ -98,6 +103,7 @@ SCHEDULES = {
     ),
     "disk check": (TWO_NODES, RESTART_WITHOUT_MIRROR),
     "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; boot a; resume run ab"),
+    "acknowledged sequence": (TWO_HOSTS, f"{RESTORED_STORE_AND_IMAGE}; resume run ab"),
     "synced version": (TWO_HOSTS, RESTORE_WITHOUT_MIRROR),
     "retained version": (
         TWO_HOSTS,
@@ -207,10 +213,12 @@ def test_failovers_converge_on_a_serving_epoch(text, expected_server):
 @pytest.mark.parametrize("rule", DEFECTS)
 def test_disabled_rule_causes_a_violation(monkeypatch, rule):
     schedules = list_schedules(*SCHEDULES[rule])
-    monkeypatch.setattr(*DEFECTS[rule])
-    failing = next((item for item in schedules if check_schedule(item).is_violation), None)
+    if rule in COVERED_RULES:
+        monkeypatch.setattr(*DEFECTS["acknowledged sequence"])
+    with monkeypatch.context() as patches:
+        patches.setattr(*DEFECTS[rule])
+        failing = next((item for item in schedules if check_schedule(item).is_violation), None)
     assert failing
-    monkeypatch.undo()
     count_outcomes([failing, *schedules[:5]])
 
 
@@ -232,6 +240,8 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         (TWO_NODES, RESTART_WITHOUT_MIRROR),
         (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
         (TWO_NODES, SECOND_RESTORE),
+        (TWO_HOSTS, f"{RESTORED_STORE_AND_IMAGE}; resume run ab; boot a; resume run ab"),
+        (TWO_HOSTS, f"{RESTORED_MIRROR_AND_IMAGE}; resume run ab; boot b; resume run ab"),
         (WITH_SPARE, LATE_SPARE),
         (WITH_SPARE, RETURNED_MIRROR),
         (

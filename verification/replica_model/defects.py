@@ -129,6 +129,7 @@ DEFECTS = {
     "retained version": (restore_guard, "is_behind", lambda *_: False),
     "read quorum of an epoch": (commit_extents, "has_read_quorum", lambda *_: True),
     "read quorum of a node": (quorum, "has_read_quorum", lambda *_: True),
+    "acknowledged sequence": (restore_guard, "select_acknowledged_sequence", lambda *_: 0),
     "verified store": (ReplicaSelection, "can_skip_mirrors", skip_mirrors_after_restart),
     "other members": (ReplicaSelection, "_may_have_other_members", lambda *_: False),
     "mirrored commit": (quorum, "find_mirrored_sequence", lambda *_: 1 << 60),

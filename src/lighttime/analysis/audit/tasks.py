@@ -10,7 +10,8 @@ import sys
 import threading
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
-from functools import cache, partial
+from dataclasses import replace
+from functools import cache, lru_cache, partial
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -36,8 +37,9 @@ from lighttime.plan.file_system import replace_file
 from lighttime.plan.garbage_collection import reduce_garbage_collection
 from lighttime.plan.memory import release_free_memory
 from lighttime.plan.model import IntArray
+from lighttime.scenario.changed_input import ChangedInputs, list_changes
+from lighttime.scenario.commands import Command, read_commands
 from lighttime.scenario.run_config import RunConfig
-from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
 
@@ -132,8 +134,9 @@ def _decode_path(path: bytes) -> Path:
     return Path(os.fsdecode(path))
 
 
-def _load_input(run_directory: Path) -> tuple[RunConfig, FlowTable]:
-    run_config = load_run_config(run_directory / "input")
+def _load_input(run_directory: Path, commands: tuple[Command, ...]) -> tuple[RunConfig, FlowTable]:
+    run_config = ChangedInputs(run_directory).load_input(list_changes(commands))
+    run_config = replace(run_config, commands=commands)
     return run_config, FlowTable(run_config)
 
 
@@ -174,6 +177,10 @@ class _SuspendedTask:
                 return True
         return False
 
+    def close(self) -> None:
+        self._steps.close()
+        self._tail.close()
+
 
 class TaskRunner:
     """Runs tasks, and caches the files that they have in common.
@@ -183,10 +190,11 @@ class TaskRunner:
 
     def __init__(self, add_progress: Callable[[float], None] = lambda _: None) -> None:
         self._add_progress = add_progress
-        self._load_input = cache(_load_input)
+        self._load_input = lru_cache(maxsize=1)(_load_input)
         self._input_lock = threading.Lock()
         self._open_stage = cache(open_stage)
         self._suspended_tasks: dict[str, _SuspendedTask] = {}  # by `repr` of the task
+        self._changes: tuple[Command, ...] = ()  # of the input with which those have begun
 
     def run_task(self, task: Task) -> None:
         if isinstance(task, AuditPartitions):
@@ -195,6 +203,7 @@ class TaskRunner:
             with suppress(OSError):  # the store is being replaced
                 self._advance_task(task.task)
         else:
+            self._discard_outdated_tasks(task)
             suspended = self._suspended_tasks.pop(repr(task), None)
             if suspended is None or not suspended.run_remaining_steps():
                 list(self._create_steps(task, read_ledger_chunks))
@@ -202,9 +211,18 @@ class TaskRunner:
     def _get_input(self, run_directory: Path) -> tuple[RunConfig, FlowTable]:
         """Load the input once, however many threads need it."""
         with self._input_lock:
-            return self._load_input(run_directory)
+            return self._load_input(run_directory, read_commands(run_directory))
+
+    def _discard_outdated_tasks(self, task: StoreTask) -> None:
+        """Make the suspended tasks begin again if an `apply` command has changed the input."""
+        changes = read_commands(_decode_path(task.run_directory))
+        if changes != self._changes:
+            self._changes = changes
+            while self._suspended_tasks:
+                self._suspended_tasks.popitem()[1].close()
 
     def _advance_task(self, task: StoreTask) -> None:
+        self._discard_outdated_tasks(task)
         if repr(task) not in self._suspended_tasks:
             if isinstance(task, ExportStore):
                 directory = task.store_directory

@@ -24,6 +24,7 @@ from lighttime.migrations.run_records import migrate_run_record
 from lighttime.plan.directory_pin import resolve_pinned_paths
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import MAX_NAME_SIZE, replace_file, shorten_name, sync_path
+from lighttime.scenario.pace import PaceSegment
 from lighttime.store.identity import NO_EPOCH
 from lighttime.store.layout import encode_file_name, get_store_directory
 
@@ -34,11 +35,12 @@ STATUS_EARLY_EXIT_COUNT: Final = STATUS_ERROR_COUNT + 2
 STATUS_EXIT_CAUSE: Final = STATUS_ERROR_COUNT + 3
 STATUS_FORK_TIME: Final = STATUS_ERROR_COUNT + 4  # `time.monotonic_ns()`; in a backoff, its end
 # Raise it when a build has other shared memory or messages than one with the same version number.
-_RUNTIME_REVISION: Final = 6
-_ROW_WIDTH: Final = context.STATUS_WIDTH + 8
+_RUNTIME_REVISION: Final = 8
+_ROW_WIDTH: Final = 24  # in all releases, so that any of them can read the first columns
 _SHARED_MEMORY_DIRECTORY: Final = "/dev/shm"
 _PROGRESS_FIELDS: Final = ("plan_time", "delivered_count", "delivered_bytes", "stored_bytes")
 CONTROL_DIRECTORY_NAME: Final = "control"
+VERSION_OWNER_NAME: Final = "owner"  # in `HostState.version_directory`
 # What a launcher collects from each host.
 RESULT_DIRECTORY_NAMES: Final = ("ledger", "logs", "pcap", "held")
 
@@ -66,9 +68,11 @@ class NodeStatus(msgspec.Struct, array_like=True):
         return max(0, self.start_count - 1)
 
 
-def compute_initial_elapsed_time(nodes: list[NodeStatus], speed: float) -> int:
-    """Return the wall nanoseconds at which the clock of a paced run starts or continues."""
-    return int(max(max(node.plan_time, node.creation_time) for node in nodes) / speed)
+def compute_initial_elapsed_time(nodes: list[NodeStatus], segment: PaceSegment) -> int:
+    """Return the wall nanoseconds at which a clock with the last `segment` starts or continues."""
+    plan_time = max(max(node.plan_time, node.creation_time) for node in nodes)
+    duration = 0 if segment.is_paused else max(0, plan_time - segment.plan_time)
+    return segment.elapsed_time + int(duration / segment.speed)
 
 
 class StatusTable:
@@ -106,6 +110,16 @@ class StatusTable:
             early_exit_count=row[STATUS_EARLY_EXIT_COUNT],
             exit_cause=row[STATUS_EXIT_CAUSE],
         )
+
+
+def get_runtime_root() -> Path:
+    is_writable = os.access(_SHARED_MEMORY_DIRECTORY, os.W_OK)
+    return Path(_SHARED_MEMORY_DIRECTORY if is_writable else "/tmp")
+
+
+def describe_version_owner(runs_directory: Path) -> bytes:
+    """Containers can share their shared memory and this path, so the machine's name counts too."""
+    return os.fsencode(f"{os.uname().nodename}:{runs_directory}")
 
 
 def _has_own_directory(path: Path) -> bool:
@@ -149,12 +163,14 @@ class HostState:
         self.supervisor_lock = ProcessLock(self.control_directory / "supervisor.lock")
         # Held while the run's processes are killed, so that no new supervisor starts meanwhile.
         self.startup_lock_path = self.control_directory / "startup.lock"
+        # Held by a writer of the command log of a run directory.
+        self.command_lock_path = self.control_directory / "commands.lock"
         # The device and inode numbers separate daemons on one machine, and a run from its copy.
         attributes = directory.stat()
         name = f"lighttime-{run_id}-{attributes.st_dev:x}-{attributes.st_ino:x}"
-        root = _SHARED_MEMORY_DIRECTORY if os.access(_SHARED_MEMORY_DIRECTORY, os.W_OK) else "/tmp"
+        root = get_runtime_root()
         self.runtime_directory = Path(root, name)
-        # Outlasts `runtime_directory`, until the run is closed or removed; see `RestoreGuard`.
+        # Outlasts `runtime_directory`, until the run is closed or deleted; see `RestoreGuard`.
         self.version_directory = Path(root, f"{name}-versions")
         self.table_path = self.runtime_directory / "status"
         self.mirror_lock = ProcessLock(self.runtime_directory / "mirror.process")
@@ -300,6 +316,8 @@ class HostState:
     def create_version_directory(self) -> None:
         if not self.has_version_directory():
             self.version_directory.mkdir(mode=0o700)
+        owner = describe_version_owner(self.directory.resolve().parent)
+        (self.version_directory / VERSION_OWNER_NAME).write_bytes(owner)
 
     def remove_version_directory(self) -> None:
         shutil.rmtree(self.version_directory, ignore_errors=True)

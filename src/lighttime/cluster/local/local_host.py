@@ -18,6 +18,7 @@ from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
 from lighttime.cluster.local.inventory import read_inventory
 from lighttime.cluster.local.mirroring import read_mirror_statuses
+from lighttime.cluster.local.observation import export_live_ledgers, sample_nodes
 from lighttime.cluster.local.process_lock import (
     ProcessLock,
     get_process_state,
@@ -46,8 +47,11 @@ from lighttime.emulator.context import (
     STATUS_STEP_COUNT,
     STATUS_WALL_ORIGIN,
 )
+from lighttime.emulator.samples import NodeSample
 from lighttime.migrations.host_files import migrate_host_files
 from lighttime.plan.file_system import sync_path, sync_tree
+from lighttime.scenario.commands import read_command_log
+from lighttime.scenario.pace import Pace
 from lighttime.store.errors import StoreError
 
 if TYPE_CHECKING:
@@ -90,6 +94,10 @@ class LocalHost:
             failure=state.read_failure(),
             mirror_statuses=read_mirror_statuses(state),
         )
+        if assignment.layout.speed is not None:
+            log = read_command_log(state.directory)
+            status.command_count, status.is_held = len(log.commands), log.hold_time is not None
+            status.pace = Pace(assignment.layout.speed, log.commands).segments[-1]
         if inspect_processes:
             status.is_supervisor_paused = is_process_paused(supervisor_pid)
             status.is_mirror_server_paused = is_process_paused(state.mirror_lock.get_holder())
@@ -127,6 +135,12 @@ class LocalHost:
 
     def collect_stacks(self) -> str:
         return collect_stacks(self.state)
+
+    def sample_nodes(self) -> list[NodeSample]:
+        return sample_nodes(self.state)
+
+    def collect_live_ledgers(self, directory: Path) -> None:
+        export_live_ledgers(self.state, directory)
 
     def install_assignment(self, assignment: Assignment) -> None:
         with self.lock:

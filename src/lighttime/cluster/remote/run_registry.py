@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import random
 import re
 import secrets
 import threading
@@ -22,7 +23,11 @@ from lighttime.cluster.launch.deployment import (
 from lighttime.cluster.launch.failover import Failover, SiteState
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import HostState
-from lighttime.cluster.local.mirroring import list_awaited_hosts, transfer_versions
+from lighttime.cluster.local.mirroring import (
+    list_awaited_hosts,
+    reclaim_versions,
+    transfer_versions,
+)
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
@@ -38,6 +43,7 @@ from lighttime.store.file_io import create_directory
 _SUPERVISOR_CHECK_INTERVAL_S: Final = 0.2
 _CONFIRMATION_INTERVAL_S: Final = 0.5
 _PEER_CHECK_INTERVAL_S: Final = 5.0
+_HOLD_TIMEOUT_RANGE_S: Final = (1.5, 3.0)  # random, so that the hosts rarely compete
 _logger: Final = logging.getLogger(__name__)
 
 
@@ -60,11 +66,15 @@ class _DaemonSite:
             return None
         state = SiteState(known, layout.get_host_name(assignment.host), assignment.origin)
         if not host.state.active_path.exists():
-            return state._replace(is_standby=True)
+            return state._replace(is_interrupted=True)
         awaited_names = list_awaited_hosts(host.state)
         if layout.has_voters() and not host.has_started_clock():
             awaited_names |= set(map(layout.get_host_name, layout.list_replica_hosts()))
-        return state._replace(active_epoch_id=layout.epoch_id, awaited_names=awaited_names)
+        return state._replace(
+            active_epoch_id=layout.epoch_id,
+            is_interrupted=host.has_pending_failover(),  # it keeps restarted hosts unconfirmed
+            awaited_names=awaited_names,
+        )
 
     def learn_record(self, record: EpochRecord) -> None:
         if host := self._find_host():
@@ -76,6 +86,7 @@ class RunRegistry:
         self.directory = directory
         self._runs_directory = directory / "runs"
         create_directory(self._runs_directory, 0o700)
+        reclaim_versions(self._runs_directory)
         self.key = key
         self._daemon_id = secrets.token_hex(8)
         self._lock = threading.Lock()
@@ -100,6 +111,8 @@ class RunRegistry:
         return host
 
     def create_run(self, run_id: str) -> VotingHost:
+        if not (self._runs_directory / run_id).exists():
+            reclaim_versions(self._runs_directory, kept_run_id=run_id)
         create_directory(self._runs_directory / run_id, 0o700)
         host = self.find_run(run_id)
         assert host is not None
@@ -178,9 +191,11 @@ class RunRegistry:
         for run_id, failover in list(self._failovers.items()):
             failover.close()
             self._hosts[run_id].kill_processes()
+        reclaim_versions(self._runs_directory)
 
     def _maintain_run(self, run_id: str) -> None:
-        peer_check_time = 0.0
+        peer_check_time = hold_check_time = 0.0
+        held_version = None
         failover = self._failovers[run_id]
         while self._is_active(run_id):
             try:
@@ -193,6 +208,12 @@ class RunRegistry:
                     if not self._closed.is_set():
                         host.restart_supervisor()
                 update_old_disk_marker(host.state)
+                previous_version, held_version = held_version, host.get_held_version()
+                is_new_hold = held_version != previous_version
+                if held_version and (is_new_hold or time.monotonic() >= hold_check_time):
+                    if not is_new_hold:
+                        self._end_holds(host, failover)
+                    hold_check_time = time.monotonic() + random.uniform(*_HOLD_TIMEOUT_RANGE_S)
                 if time.monotonic() >= peer_check_time and self._fetch_peer_state(host, failover):
                     peer_check_time = time.monotonic() + _PEER_CHECK_INTERVAL_S
             except (OSError, InputError, RunError) as error:
@@ -248,6 +269,14 @@ class RunRegistry:
 
     def _open_voters(self, host: VotingHost, assignment: Assignment) -> contextlib.closing[Voters]:
         return contextlib.closing(Voters.open_for_daemon(assignment, self.key, host.ask_voter))
+
+    def _end_holds(self, host: VotingHost, failover: Failover) -> None:
+        if assignment := host.state.read_assignment():
+            with (
+                self._open_voters(host, assignment) as voters,
+                failover.guard_requests(voters.hosts),
+            ):
+                voters.end_holds()
 
     def _leave_epoch(self, host: VotingHost, assignment: Assignment) -> None:
         """Deactivate the run, and keep the later record as evidence against a stale `resume`."""

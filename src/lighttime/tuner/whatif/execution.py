@@ -12,6 +12,7 @@ from typing import Final
 import numpy as np
 import polars as pl
 
+from lighttime.analysis.change_text import describe_change
 from lighttime.analysis.formatting import format_time
 from lighttime.cluster.manifest import RunError
 from lighttime.plan.constants import SECOND
@@ -46,6 +47,7 @@ from lighttime.tuner.whatif.options_file import OptionsSource, read_options
 from lighttime.tuner.whatif.output import OUTPUT_NAMES, SUMMARY_NAME, write_outputs
 from lighttime.tuner.whatif.page import build_page
 from lighttime.tuner.whatif.periods import Periods, list_periods
+from lighttime.tuner.whatif.present import resolve_present
 from lighttime.tuner.whatif.products import OptionProducts, ProductTable
 from lighttime.tuner.whatif.result import (
     OptionResult,
@@ -54,7 +56,6 @@ from lighttime.tuner.whatif.result import (
     WhatIfResult,
     WhatIfSummary,
 )
-from lighttime.tuner.whatif.text import describe_change
 
 MAX_DELIVERY_COUNT: Final = 10**9  # products times samples in memory at once; each takes 9 B
 _DIFFERENCE_FIELDS: Final = ("cost", "missed_count", "mean_latency_s")
@@ -126,7 +127,7 @@ def _rank_options(
             if winner_index is None
             else evaluations[winner_index].change.description,
             decided_by=measure or None,
-            changes=describe_change(scenario, item.change),
+            changes=describe_change(scenario.plan, item.change),
             dropped_count=len(dropped),
             dropped_bytes=int(dropped["size"].sum()),
             at_risk_count=item.products.select(is_at_risk.sum()).item(),
@@ -211,9 +212,10 @@ def compare_options(
 ) -> WhatIfResult:
     """Do what `lighttime whatif` does. `options` is a file, or a mapping for each option."""
     parameters, observer = parameters or WhatIfOptions(), observer or Observer()
+    at = resolve_present(scenario, parameters.at)
     if not isinstance(scenario, Scenario):
         scenario = load_scenario_or_run(scenario)
-    time = parse_branch_time(scenario, parameters.at)
+    time = parse_branch_time(scenario, at)
     periods = list_periods(scenario.plan, parameters.period)
     changes, warnings = read_options(options, scenario, time)
     warnings = scenario.warnings + describe_actual_contacts(scenario, time) + warnings
