@@ -103,6 +103,7 @@ class ClassPlan:
         self.is_complete = False  # the last allocation has the end of the queue
         self.is_truncated = False
         self.has_reused_route = False
+        self.needs_storage = False  # for the node's own submissions; set by the caller
         self._offset = 0  # the bytes of the queue that are allocated or skipped
         self._airtime = 0
         self._may_search = True
@@ -490,6 +491,7 @@ class ClassPlan:
             route.next_hop not in self.full_hops
             or head.depth < _MIN_WAITING_DEPTH
             or finder.priority == EXPEDITED
+            or self.needs_storage
         ):
             return False
         creation_time = head.expiry - head.holding.lifetime
