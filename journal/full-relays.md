@@ -13,10 +13,10 @@ looks better than waiting. It leads through an asset to another full orbiter. In
 |---|---|---|---|
 | Before | 107 | 2.24 | 976 |
 | From a depth of 4, no detour with more hops than the route through the full neighbor | 72 | 1.80 | 980 |
-| From a depth of 8, no detour at all | 75 | 1.79 | 1,033 |
+| From a depth of 8, no detour at all | 75 | 1.86 | 1,033 |
 | From 4 | 64 | 1.64 | 1,107 |
 | From 2 | 63 | 1.66 | 986 |
-| From 4, and a bundle that was declined twice awaits its timer | 71 | 1.71 | 1,009 |
+| From 4, and a bundle that was declined twice awaits its timer | 71 | 1.74 | 1,009 |
 | From 4, with the guard and the selection below (chosen) | 69 to 74 | 1.70 | 1,033 |
 | That, with credit advertised to a quarter of many requesters at a time | 69 | 1.54 | 1,039 |
 
