@@ -199,6 +199,27 @@ def test_the_server_needs_its_token_and_a_loopback_name(tmp_path):
         lighttime.watch_run(tmp_path)
 
 
+def test_the_page_follows_a_failover(tmp_path):
+    directory = tmp_path / "run"
+    with Testbed(tmp_path) as testbed:
+        testbed.failover_timeout = "2 s"
+        write_files(tmp_path / "scenario", format_scenario(make_busy_scenario(crashes=[])))
+        daemons, launcher = start_cluster(testbed, "scenario", 3, 300)
+        status = wait_for_status(directory, "running", lambda status: status.plan_time_s > 800)
+        lost_host = status.nodes[0].host
+        with lighttime.watch_run(directory) as watcher:
+            daemons[lost_host].cut_power()
+            status = wait_for_status(directory, "running", lambda s: s.nodes[0].host != lost_host)
+            pause_after(directory, status.plan_time_s + 300)
+            view = wait_for_settled_view(watcher.url)
+        moves = [row[2] for row in get_rows(view, "Recent events") if "moved rover" in row[2]]
+        assert len(moves) == 1
+        assert moves[0].endswith(f"from host {lost_host} to host {status.nodes[0].host}")
+        testbed.run_command("stop", "run")
+        launcher.wait_for_exit()
+        check_view_against_ledger(view, FinishedRun(directory))
+
+
 def test_a_run_on_two_hosts_is_watched_and_reported(tmp_path):
     directory = tmp_path / "run"
     with Testbed(tmp_path) as testbed:

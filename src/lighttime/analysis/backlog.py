@@ -12,7 +12,7 @@ from lighttime.analysis.explain.paths import RECEIPT_KINDS
 from lighttime.analysis.explain.trace import get_source
 from lighttime.analysis.explain.undelivered import classify_submissions
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.metrics.outcomes import Cause, Outcome
+from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.analysis.tables import expand_ranges
 from lighttime.ledger import schema
 from lighttime.plan.backlog import convert_to_backlog
@@ -37,11 +37,43 @@ class Backlog(NamedTuple):
     omitted_report_count: int  # a row takes 1 B more than its report, which a full node lacks
 
 
+def _list_client_submissions(
+    run: FinishedRun, kind: int, time: int, *conditions: pl.Expr
+) -> pl.DataFrame:
+    """Return the keys of the clients' submissions that have a record of `kind` before `time`."""
+    is_client = pl.col("stream") // (1 << schema.STREAM_KIND_SHIFT) == schema.CLIENT_STREAM
+    sequences = pl.int_ranges("first", pl.col("first") + pl.col("count"))
+
+    def select_keys(scan: pl.LazyFrame) -> pl.LazyFrame:
+        records = scan.filter(is_client, pl.col("time") < time, *conditions)
+        return records.select("stream", sequence=sequences)
+
+    return run.query_records(kind, select_keys).explode("sequence")
+
+
+def _omit_received(run: FinishedRun, submissions: pl.DataFrame, time: int) -> pl.DataFrame:
+    """Omit what a client acknowledged before `time`, and what a mailbox keeps past its lifetime.
+
+    The latter has no expiry report, and a backlog's row for it would expire at once.
+    """
+    is_acknowledgement = pl.col("reason") == schema.RELEASED_DELIVERED
+    acknowledged = _list_client_submissions(run, schema.RELEASE, time, is_acknowledgement)
+    is_expired = pl.col("created") + pl.col("lifetime") < time
+    retained = (
+        submissions.filter(is_expired)
+        .join(_list_client_submissions(run, schema.DELIVER, time), _SUBMISSION_KEY, "semi")
+        .join(_list_client_submissions(run, schema.EXPIRE, time), _SUBMISSION_KEY, "anti")
+    )
+    received = pl.concat([acknowledged, retained.select(_SUBMISSION_KEY)])
+    return submissions.join(received, _SUBMISSION_KEY, "anti")
+
+
 def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
     """Return the accepted submissions that precede `time`, and were not delivered before it."""
     flows = FlowTable(run.run_config)
     ranges = classify_submissions(run, list(run.flow_summaries))
     is_delivered = (ranges.outcome == Outcome.DELIVERED.value) & (ranges.time < time)
+    is_delivered &= ranges.stream < len(run.plan.flows)  # a client's `time` is that of its handover
     is_refused = ranges.outcome == Outcome.REFUSED.value
     ranges = ranges[~is_delivered & ~is_refused & (ranges.created <= time)]
     rows, sequences = expand_ranges(ranges.first, ranges.count)
@@ -51,8 +83,6 @@ def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
         sequence=sequences,
         created=items.created + (sequences - items.first) * items.interval,
         source=flows.find_endpoints(items.stream)[0],
-        is_handed_over=(items.outcome == Outcome.HELD.value)
-        & (items.cause == Cause.HANDED_OVER.value),
     )
     for stream, first, end, priority in Timeline(run.run_config).get_stage(time).priority_changes:
         is_changed = (pl.col("stream") == stream) & pl.col("sequence").is_between(first, end - 1)
@@ -62,10 +92,10 @@ def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
     backlog_streams = [index for index, flow in enumerate(run.plan.flows) if flow.is_backlog]
     green_sizes = {index: flow.green_size for index, flow in enumerate(run.plan.flows)}
     green_size = pl.col("stream").replace_strict(green_sizes, default=0, return_dtype=pl.Int64)
-    return frame.with_columns(green_size=green_size).filter(
-        (pl.col("created") < time) | pl.col("stream").is_in(backlog_streams),
-        (pl.col("created") + pl.col("lifetime") >= time) | ~pl.col("is_handed_over"),
+    frame = frame.with_columns(green_size=green_size).filter(
+        (pl.col("created") < time) | pl.col("stream").is_in(backlog_streams)
     )
+    return _omit_received(run, frame, time)
 
 
 def _read_receipts(run: FinishedRun, submissions: pl.DataFrame, time: int) -> pl.DataFrame:

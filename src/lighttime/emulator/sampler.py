@@ -1,7 +1,7 @@
 """Answers the requests of `watch` and of a live `report` in a node, without changing its state."""
 
 import contextlib
-from time import monotonic_ns
+from time import monotonic_ns, thread_time_ns
 from typing import Final
 
 import msgspec
@@ -19,13 +19,13 @@ from lighttime.emulator.samples import (
     write_sample,
 )
 from lighttime.ledger.schema import ROW_BYTES
-from lighttime.plan.constants import MILLISECOND, PRIORITY_NAMES
+from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.file_system import replace_file
 from lighttime.plan.model import Flow
 from lighttime.protocol.stored_totals import RISK_UNCONFIRMED, StoredTotals
 from lighttime.store.interface import Store
 
-# However many observers a run has, a node spends at most 1/n of its time on samples.
+# However many observers a run has, a node spends at most 1/n of a core on samples.
 _SAMPLE_TIME_DIVISOR: Final = 50
 _MIN_SAMPLE_PERIOD: Final = 250 * MILLISECOND
 
@@ -39,7 +39,7 @@ def take_sample(node: EmulatedNode, time: int) -> NodeSample:
     """`node` has no event left before `time`."""
     totals = StoredTotals(node.agent, time)
     unrecorded_ranges, used_size = node.traffic.preview_decisions(time - 1, not node.has_started)
-    unrouted_sizes = [0] * len(PRIORITY_NAMES)
+    unrouted_sizes = totals.unrouted_sizes
     for stream, first, count, outcome in unrecorded_ranges:
         if outcome == ACCEPTED:
             flow = node.context.plan.flows[stream]
@@ -90,8 +90,10 @@ class Sampler:
         request, start_time = self._row[STATUS_SAMPLE_REQUEST], monotonic_ns()
         if request != self._sample_request and start_time >= self._next_sample_time:
             self._sample_request = request
+            start_cpu_time = thread_time_ns()  # wall time would include a pause of the process
             sample = take_sample(node, time)
-            period = max(_MIN_SAMPLE_PERIOD, _SAMPLE_TIME_DIVISOR * (monotonic_ns() - start_time))
+            cpu_time = thread_time_ns() - start_cpu_time
+            period = max(_MIN_SAMPLE_PERIOD, _SAMPLE_TIME_DIVISOR * cpu_time)
             self._next_sample_time = sample.next_sample_time = start_time + period
             write_sample(self._directory, sample)
 

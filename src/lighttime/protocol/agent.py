@@ -114,7 +114,7 @@ class Agent:
 
     def schedule_dispatch(self, time: int, reason: int) -> RangeList:
         """Return an empty list whose ranges are dispatched at plan time `time`."""
-        deferred_ranges = RangeList(STATE_NO_ROUTE, -1)
+        deferred_ranges = RangeList(STATE_NO_ROUTE, -1, is_unrouted=True)
         self.context.set_timer(
             CallbackTimer(partial(self._dispatch_deferred, deferred_ranges, reason)), time
         )

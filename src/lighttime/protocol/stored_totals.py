@@ -10,8 +10,7 @@ from lighttime.ledger.schema import (
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.bp.header import get_creation_time, measure_payloads
-from lighttime.protocol.custody.holdings import BundleRange
-from lighttime.protocol.forwarding.class_forwarder import ClassForwarder
+from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.forwarding.deadlines import DeadlineTable
 from lighttime.protocol.forwarding.planned_queue import PlannedQueue
 
@@ -44,6 +43,10 @@ def _find_arrival(bundle_range: BundleRange) -> int:
     return decision.arrival if decision is not None and decision.arrival > 0 else NEVER
 
 
+def _is_unrouted(bundle_range: BundleRange) -> bool:
+    return isinstance(bundle_range.owner, RangeList) and bundle_range.owner.is_unrouted
+
+
 class StoredTotals:
     """The copies of `agent` at plan time `time`, before which it has no event left."""
 
@@ -53,6 +56,7 @@ class StoredTotals:
         self._deadlines = DeadlineTable(agent.context.plan)
         # Payload bytes, at index `priority * STATE_COUNT + state`.
         self.sizes = [0] * (len(PRIORITY_NAMES) * STATE_COUNT)
+        self.unrouted_sizes = [0] * len(PRIORITY_NAMES)  # not in `sizes`
         # By stream, and by whether the bundles are sent and unconfirmed.
         self.risks: dict[tuple[int, bool], DeadlineRisk] = {}
         self._repeat_arrivals: dict[int, int] = {}  # by peer
@@ -67,30 +71,32 @@ class StoredTotals:
                 state = self._add_size(stored, size)
                 if state <= STATE_UNCONFIRMED and has_deadlines[stream]:
                     self._check_deadlines(stored)
-        for backlog_slice in agent.list_slices():
+        for backlog_slice in agent.list_slices():  # clients' bundles and reports have no deadline
             for stored in backlog_slice.ranges:
                 self._add_size(stored, backlog_slice.measure_payloads(stored.first, stored.count))
 
     def _add_size(self, stored: BundleRange, size: int) -> int:
         state = stored.get_final_state()[1]
-        self.sizes[stored.holding.priority * STATE_COUNT + state] += size
+        if _is_unrouted(stored):
+            self.unrouted_sizes[stored.holding.priority] += size
+        else:
+            self.sizes[stored.holding.priority * STATE_COUNT + state] += size
         return state
 
     def _check_deadlines(self, stored: BundleRange) -> None:
-        holding, forwarder = stored.holding, self._agent.forwarder
+        holding, owner = stored.holding, stored.owner
         peer, state = stored.get_final_state()
         is_sent = state == STATE_UNCONFIRMED
         arrival = NEVER if is_sent else _find_arrival(stored)
-        is_deferred = isinstance(forwarder, ClassForwarder) and forwarder.is_deferred(stored)
         # A deadline before `limit` is at risk for `reason`.
         limit, reason = self._time, RISK_PASSED
         if is_sent:
             limit, reason = self._find_repeat_arrival(peer), RISK_UNCONFIRMED
-        elif isinstance(stored.owner, PlannedQueue) and self._is_abandoned(stored):
+        elif isinstance(owner, PlannedQueue) and self._is_abandoned(stored):
             limit, reason = NEVER, RISK_ABANDONED
         elif arrival < NEVER:
             limit, reason = max(limit, arrival), RISK_LATE_ARRIVAL
-        elif stored.owner is not None and stored.owner.state == STATE_NO_ROUTE and not is_deferred:
+        elif owner is not None and owner.state == STATE_NO_ROUTE and not _is_unrouted(stored):
             limit, reason = NEVER, RISK_NO_ROUTE
         # The bundles of a table have their own deadlines; those of other ranges are periodic.
         step = stored.count if holding.table is None else 1

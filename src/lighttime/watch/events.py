@@ -107,11 +107,15 @@ def _compare_observations(old: Observation, new: Observation) -> Iterator[tuple[
     for name in new.silent_hosts:
         if name not in old.silent_hosts:
             yield "process", f"host {name} does not answer"
-    restarted = [
-        after
-        for before, after in zip(old.status.nodes, new.status.nodes, strict=True)
-        if after.restart_count > before.restart_count and before.host not in old.silent_hosts
-    ]
+    restarted = []
+    moved_names: dict[tuple[str, str], list[str]] = {}  # by old and new host
+    for before, after in zip(old.status.nodes, new.status.nodes, strict=True):
+        if after.host != before.host:
+            moved_names.setdefault((before.host, after.host), []).append(after.name)
+        elif after.restart_count > before.restart_count and before.host not in old.silent_hosts:
+            restarted.append(after)
+    for (old_host, new_host), names in moved_names.items():
+        yield "process", f"moved {join_names(names)} from host {old_host} to host {new_host}"
     if restarted:
         yield "process", f"restarted the process of {join_names(node.name for node in restarted)}"
     states = {old.status.state, new.status.state}

@@ -118,4 +118,5 @@ async function updatePage() {
   setTimeout(updatePage, POLL_PERIOD_MS);
 }
 
+showVerdict("Loading the run's state.", "neutral");
 updatePage();

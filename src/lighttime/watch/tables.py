@@ -90,7 +90,8 @@ def tabulate_risks(observation: Observation) -> TextTable:
     caption = (
         f"A row is one flow at one node, which lists up to {MAX_RISK_COUNT}, and names its "
         "earliest deadline. Projections are the router's, which knows neither later outages nor "
-        "other nodes' queues. An unconfirmed bundle may have arrived."
+        "other nodes' queues. An unconfirmed bundle may have arrived. Bundles that are not routed "
+        "yet have no projection, and clients' bundles have no deadline."
     )
     headers = ("first bundle", "at", "bytes", "deadline", "projected arrival", "risk")
     return TextTable("Deadlines at risk", headers, rows, caption)

@@ -59,8 +59,9 @@ class RangeOwner:
 class RangeList(RangeOwner):
     """An owner whose ranges are taken all at once."""
 
-    def __init__(self, state: int, peer: int) -> None:
+    def __init__(self, state: int, peer: int, is_unrouted: bool = False) -> None:
         super().__init__(state, peer)
+        self.is_unrouted = is_unrouted  # their route search is scheduled, and has not run yet
         self._ranges: list[BundleRange | None] = []  # in order of arrival; None has left
         self._count = 0
         self.size = 0

@@ -95,7 +95,7 @@ class ClassForwarder(Forwarder):
         self._unchecked: dict[int, list[RouteAssignment]] = {}  # by neighbor: fallback unknown
         self._unroutable = self._get_lapse(NEVER).held  # until a plan update
         self._blocked: list[PlannedQueue] = []  # whose only route has an outage
-        self._deferred = RangeList(STATE_NO_ROUTE, -1)
+        self._deferred = RangeList(STATE_NO_ROUTE, -1, is_unrouted=True)
         self._deferral_end = NEVER
         self._damper = LoopDamper()
         self._deadlines = DeadlineTable(routing.plan)
@@ -113,10 +113,6 @@ class ClassForwarder(Forwarder):
                 self._deferral_end = time
             else:
                 self.submit_range(bundle_range, reason)
-
-    def is_deferred(self, bundle_range: BundleRange) -> bool:
-        """Return whether `bundle_range` awaits the search that `submit_received` has deferred."""
-        return bundle_range.owner is self._deferred
 
     def drain_work(self) -> None:
         context, schedule = self.context, self._schedule
