@@ -13,8 +13,8 @@ and the state of the links, each second, at 1,000 nodes, and at no cost to a run
 | Counters that the protocol maintains | Not built. Every run would pay for each change of a range's state, and deadlines need a walk anyway. |
 | A node walks its holdings on request | Chosen. An unwatched node tests two words of its status row when it writes that row, at most ten times a second. |
 
-A node writes its sample into its slot of one file in the runtime directory, with a checksum. It spends at most 1/50 of its time on
-samples, however many pages are open. A poll returns the answers to the previous one, so the page states the samples' plan times.
+A node writes its sample into its slot of one file in the runtime directory, with a checksum. It spends at most 1/50 of a core on
+samples, however many pages are open. That is CPU time: with wall time, a process pause during a sample froze the figures for 50 times as long. A poll returns the answers to the previous one, so the page states the samples' plan times.
 
 `STATUS_STORED_BYTES` was not enough. A source decides its submissions only at its next event, so that word lags at an idle source.
 `Traffic.preview_decisions` runs the real admission and reverts it. Keeping the decisions should be equivalent, but then a mistake would let
@@ -23,6 +23,11 @@ an observer change a digest. A test compares the ledgers of an observed and an u
 **Wrong guess:** only waiting bundles can be at risk, because the next node reports the others. In the first screenshot a pass had been lost,
 every alarm was "sent, unconfirmed", and the page said that none was at risk. Such bundles are now listed once no planned contact can repeat
 them in time. They are counted apart, because they may have arrived.
+
+Bundles whose route search is still scheduled have the ledger state "no route". A client's submission during a pause therefore appeared
+under "no next hop" on an open link. Their lists are now marked, and count as "not routed yet".
+
+**Wrong guess:** lazily recovered slices hide deadlines. They hold only clients' bundles and reports, which have none.
 
 ## A consistent prefix
 
@@ -36,6 +41,10 @@ the one from the final ledger, also with full sources, retries, expiries and a n
 
 The prefix has no HELD records, so the audit's stages count stored bundles as lost. They supply only totals. The report has its own page, without
 an audit, causes or remedies, and its own file name, so that it cannot be taken for `report.html`.
+
+A backlog must therefore not depend on HELD records, nor on any later record. It did for clients' bundles, whose outcome is that of the
+run's end, dated by their handover. A prefix had a 1 B row for one that a mailbox kept past its lifetime, and the final ledger omitted one
+that was acknowledged after the backlog's time. Both now use the DELIVER and RELEASE records before that time.
 
 **Trap:** `Store.get_durable_ticket` clears the notification on which a paced node's loop waits. The sampler uses `peek_tickets`.
 
