@@ -117,3 +117,10 @@ def test_partial_recovery_is_not_rounded_to_the_undelivered_size(failing_run):
     baseline = Attempt((), 10**9, 755_000_000, 2, 0, 0, 0, [2])
     attempt = Attempt((), 10**9, 20_000, 1, 0, 0, 0, [1])
     assert describe_effect(failing_run, baseline, attempt) == "recovers all but 20 kB of 755 MB"
+
+
+def test_airtime_saving_names_the_airtime_that_it_counts(failing_run):
+    baseline, attempt = (Attempt((), 9, 0, 0, 0, size, 0, [0]) for size in (70 * 10**9, 10**10))
+    assert describe_effect(failing_run, baseline, attempt).endswith(
+        "cuts the airtime of retransmissions and control by 1 min"
+    )

@@ -136,3 +136,21 @@ def test_warning_names_the_planned_routes_since_actual_ones_can_be_faster():
     )
     assert count_on_time(scenario) == 1
     assert "shorter than any planned route" in list_warnings(scenario)[0]
+
+
+@pytest.mark.parametrize(
+    ("start", "expected"),
+    [
+        (600, "the deadlines of 10 s to 9 min are shorter than any planned route for 2 of 2"),
+        (0, "the deadlines of 10 s to 9 min are too short for 2 of 2"),
+    ],
+)
+def test_warning_states_the_range_of_different_deadlines(start, expected):
+    flow = make_flow("a", "b", submissions=[(0, 900_000), (500, 900_000)])
+    scenario = make_scenario(make_bidirectional_contacts("a", "b", start, 4000, 8000, 1), [flow])
+    (flow,) = scenario.plan.flows
+    rows = structs.replace(flow.submissions, deadlines=np.array([540, 10]) * SECOND)
+    flow = structs.replace(flow, submissions=rows, deadline=540 * SECOND)
+    assert (
+        expected in list_warnings(replace(scenario, plan=replace(scenario.plan, flows=[flow])))[0]
+    )

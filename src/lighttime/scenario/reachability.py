@@ -30,6 +30,16 @@ def _spread_indexes(count: int, limit: int) -> IntArray:
     return np.arange(sample_count) * (count - 1) // max(1, sample_count - 1)
 
 
+def _describe_range(durations: IntArray) -> str:
+    return " to ".join(dict.fromkeys(map(describe_duration, (durations.min(), durations.max()))))
+
+
+def _describe_limits(key: str, limits: IntArray) -> str:
+    """Return a subject and its verb. The rows of a list can have different `limits`."""
+    text = _describe_range(limits)
+    return f"the {key}s of {text} are" if " to " in text else f"the {key} of {text} is"
+
+
 class _CumulativeVolume:
     """The bytes that the planned contacts of `links` can carry up to each time."""
 
@@ -131,12 +141,10 @@ class _SourceChecker:
         for key, limits in zip(("lifetime", "deadline"), all_limits, strict=True):
             if len(late := np.flatnonzero(latencies > limits)):
                 slowest = late[latencies[late].argmax()]
-                extremes = map(describe_duration, (latencies[late].min(), latencies[slowest]))
                 return [
-                    f"the {key} of {describe_duration(limits[slowest])} is shorter than any "
-                    f"planned route for {'' if is_exact else 'at least '}{len(late)} of "
-                    f"{len(numbers)} submissions tested; they need at least "
-                    f"{' to '.join(dict.fromkeys(extremes))} "
+                    f"{_describe_limits(key, limits[late])} shorter than any planned route for "
+                    f"{'' if is_exact else 'at least '}{len(late)} of {len(numbers)} submissions "
+                    f"tested; they need at least {_describe_range(latencies[late])} "
                     f"(the one at {describe_duration(times[slowest])})"
                 ]
         return self._check_volume(flow, numbers)
@@ -157,7 +165,7 @@ class _SourceChecker:
             if len(late := np.flatnonzero((sizes > volumes + 1) & (times + deadlines < plan.end))):
                 first = late[0]
                 return [
-                    f"the deadline of {describe_duration(deadlines[first])} is too short for "
+                    f"{_describe_limits('deadline', deadlines[late])} too short for "
                     f"{len(late)} of {len(numbers)} submissions tested; the one at "
                     f"{describe_duration(times[first])} has {describe_size(sizes[first])}, and "
                     f"{plan.nodes[node].name} can {'send' if is_source else 'receive'} only "

@@ -85,7 +85,7 @@ def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> st
         text += f" (undelivered bundles: {', '.join(parts)})"
     if attempt.wasted_airtime < (1 - _MIN_AIRTIME_SAVING) * baseline.wasted_airtime:
         saving = describe_duration(baseline.wasted_airtime - attempt.wasted_airtime)
-        text += f", and saves {saving} of airtime"
+        text += f", and cuts the airtime of retransmissions and control by {saving}"
     if late_increase := attempt.late_count - baseline.late_count:
         noun = "more bundle" if late_increase > 0 else "fewer bundle"
         text += f", with {format_count(abs(late_increase), noun)} after the deadline"
