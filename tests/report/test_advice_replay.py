@@ -119,6 +119,16 @@ def test_partial_recovery_is_not_rounded_to_the_undelivered_size(failing_run):
     assert describe_effect(failing_run, baseline, attempt) == "recovers all but 20 kB of 755 MB"
 
 
+def test_net_recovery_lists_the_flow_that_the_change_makes_undelivered(tmp_path):
+    flows = [make_flow("a", "b", name="images"), make_flow("b", "a", name="commands")]
+    run = create_run(tmp_path, make_run_config(make_bidirectional_contacts("a", "b", 0, 99), flows))
+    baseline = Attempt((), 9000, 8000, 1, 0, 0, 0, [1, 0])
+    attempt = Attempt((), 9000, 1000, 1, 0, 0, 0, [0, 1])
+    assert describe_effect(run, baseline, attempt) == (
+        "recovers 7 kB of 8 kB (undelivered bundles: images 1 -> 0, commands 0 -> 1)"
+    )
+
+
 def test_airtime_saving_names_the_airtime_that_it_counts(failing_run):
     baseline, attempt = (Attempt((), 9, 0, 0, 0, size, 0, [0]) for size in (70 * 10**9, 10**10))
     assert describe_effect(failing_run, baseline, attempt).endswith(

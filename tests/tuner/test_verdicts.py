@@ -99,6 +99,12 @@ def test_comparison_shows_a_miss_in_a_sample_that_only_the_result_replayed():
     assert page.verdict.endswith("but missed data in 1 of 100 samples.")
 
 
+def test_late_submission_is_described_by_its_latency(tune):
+    flow = make_flow("a", "b", deadline=50)
+    result = tune(make_scenario(make_bidirectional_contacts("a", "b", 0, 1000, 1e6, 60), [flow]))
+    assert "1 of flow0 late (latency up to 1" in "\n".join(result.diagnosis.lines)
+
+
 def test_loss_after_which_nothing_arrives_has_no_rise_in_latency():
     result = TuningResult(Settings(), Settings(), Findings())
     result.contingencies = [Contingency("node", "relay", 3, 3000, 0, 0)]

@@ -74,14 +74,14 @@ def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> st
         text = f"recovers all but {describe_size(attempt.undelivered_bytes)} of {missing_size}"
     else:
         text = f"recovers {describe_size(recovered_size)} of {missing_size}"
-    before = dict(enumerate(baseline.undelivered_counts))
-    losses = list_flow_losses(run, before)
+    # The net gain hides new losses, so the flows that only `attempt` misses are listed too.
+    counts = baseline.undelivered_counts, attempt.undelivered_counts
+    losses = list_flow_losses(run, dict(enumerate(map(max, *counts))))
     if attempt.undelivered_count and len(losses) > 1:
         parts = []
         for loss in losses[:_MAX_FLOW_COUNT]:
-            counts = attempt.undelivered_counts
-            remaining_count = sum(counts[stream] for stream in loss.streams)
-            parts.append(f"{loss.name} {loss.undelivered_count:,} -> {remaining_count:,}")
+            before, after = (sum(item[stream] for stream in loss.streams) for item in counts)
+            parts.append(f"{loss.name} {before:,} -> {after:,}")
         text += f" (undelivered bundles: {', '.join(parts)})"
     if attempt.wasted_airtime < (1 - _MIN_AIRTIME_SAVING) * baseline.wasted_airtime:
         saving = describe_duration(baseline.wasted_airtime - attempt.wasted_airtime)

@@ -120,7 +120,7 @@ def list_conclusions(summary: PassesSummary) -> list[str]:
     lines = [describe_request(summary), describe_release(summary)]
     if not summary.is_finished:
         lines.append(
-            "The budget ended before the search: a smaller or better request, or a larger "
+            "The budget ended during the search: a smaller or better request, or a larger "
             "release, may exist. Repeat the command to continue."
         )
     return lines

@@ -116,7 +116,7 @@ def _describe_misses(subject: str, outcome: Outcome) -> str:
             parts.append(f"{count:,} of {item.name} undelivered")
         if item.late_count:
             latency = describe_duration(item.max_latency)
-            parts.append(f"{item.late_count:,} of {item.name} late (up to {latency})")
+            parts.append(f"{item.late_count:,} of {item.name} late (latency up to {latency})")
         if item.partial_count:
             parts.append(f"{item.partial_count:,} of {item.name} without some best-effort bytes")
     return f"{subject} misses {describe_size(outcome.missed_bytes)}: {join_names(parts)}."
