@@ -5,13 +5,16 @@ its host neither pass the change's load limit, nor promise a time after the chan
 """
 
 from collections.abc import Sequence
-from pathlib import Path
-from subprocess import Popen
-from typing import Final
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from lighttime.emulator.command_reader import CommandReader
-from lighttime.emulator.context import NodeContext
+from lighttime.emulator.context import CoordinatorContext, NodeContext
 from lighttime.emulator.pacing import Pacer
+from lighttime.emulator.sync.lookahead import ContactGraph, build_contact_graph
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.sync.table import CHANGE_COUNT
 from lighttime.plan.constants import MINUTE, NEVER
@@ -20,7 +23,7 @@ from lighttime.scenario.commands import Command, read_commands
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.timeline import Timeline
 
-# A load takes about 20 ms of CPU time, so 1,000 at once delay the run.
+# A load takes several milliseconds of CPU time, so 1,000 at once delay the run.
 MAX_LOAD_PERIOD: Final = 10 * MINUTE
 
 
@@ -89,34 +92,45 @@ class NodeChangeFollower:
             clock.safe_time = self.load_limit + 1
 
 
+class ChangedGraphs(NamedTuple):
+    commands: list[Command]  # the `apply` commands that they reflect
+    graph: ContactGraph  # of the contacts to the host's nodes
+    network_graph: ContactGraph | None  # of all contacts; None if the host has all nodes
+
+
 class HostChangeFollower:
-    """The coordinator's input. A host that lacks it builds it in the background."""
+    """The coordinator's input. A thread loads each change, because all nodes need its grants."""
 
-    def __init__(self, run_config: RunConfig, directory: Path, status: memoryview) -> None:
-        self._inputs = ChangedInputs(directory, run_config)
-        self._commands = CommandReader(directory, status)
-        self._builder: Popen[bytes] | None = None
-        self._target = select_apply_commands(self._commands.log.commands)  # of `_builder`
-        self.run_config = self._inputs.load_input(list_changes(self._target))
-        self.change_count = len(self._target)
+    def __init__(self, context: CoordinatorContext, is_local: NDArray[np.bool_]) -> None:
+        self._inputs = ChangedInputs(context.host_directory, context.run_config)
+        self._commands = CommandReader(context.host_directory, context.status)
+        self._is_local = is_local
+        self._executor = ThreadPoolExecutor(1)
+        self._future: Future[ChangedGraphs] | None = None
+        commands = select_apply_commands(self._commands.log.commands)
+        self.start_config = self._inputs.load_input(list_changes(commands))
+        self.change_count = len(commands)
 
-    def poll_changes(self) -> int | None:
-        """Update `run_config`, and return the time of its earliest new change, if it has any."""
-        if self._builder is None:
-            if not self._commands.refresh_log():
-                return None
-            self._target = select_apply_commands(self._commands.log.commands)
-            if len(self._target) == self.change_count:
-                return None
-            run_config = self._inputs.find_input(list_changes(self._target))
-            if run_config is None:
-                self._builder = self._inputs.start_builder(list_changes(self._target))
-                return None
-        elif self._builder.poll() is None:
+    def poll_changes(self) -> tuple[ChangedGraphs, int] | None:
+        """Return newly built graphs, and the time of their earliest new change."""
+        if self._future is None:
+            if self._commands.refresh_log():
+                commands = select_apply_commands(self._commands.log.commands)
+                if len(commands) != self.change_count:
+                    self._future = self._executor.submit(self._build_graphs, commands)
             return None
-        else:
-            run_config = self._inputs.wait_for_builder(self._builder, list_changes(self._target))
-            self._builder = None
-        time = min(command.time for command in self._target[self.change_count :])
-        self.run_config, self.change_count = run_config, len(self._target)
-        return time
+        if not self._future.done():
+            return None
+        loaded = self._future.result()
+        self._future = None
+        time = min(command.time for command in loaded.commands[self.change_count :])
+        self.change_count = len(loaded.commands)
+        return loaded, time
+
+    def _build_graphs(self, commands: list[Command]) -> ChangedGraphs:
+        changes, is_local = list_changes(commands), self._is_local
+        run_config = self._inputs.find_input(changes) or self._inputs.run_builder(changes)
+        graph, network_graph = build_contact_graph(run_config, is_local), None
+        if not is_local.all():
+            network_graph = build_contact_graph(run_config, np.ones_like(is_local))
+        return ChangedGraphs(commands, graph, network_graph)

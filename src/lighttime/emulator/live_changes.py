@@ -29,10 +29,26 @@ from lighttime.scenario.rehearsal import (
 )
 from lighttime.scenario.resolve import resolve_contacts, resolve_crashes
 from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.run_config_files import load_run_config
 from lighttime.scenario.timeline import Timeline
 
 MAX_CHANGE_SIZE: Final = 1_000_000  # bytes of `Command.change`, which the voters store
 _MAX_PROBE_COUNT: Final = 8
+# Wall nanoseconds, measured for faults on `stress`. A change that needs the planner takes longer.
+_BUILD_TIME_PER_FLOW: Final = 200_000
+_BUILD_TIME_PER_CONTACT: Final = 500  # for the probe, for the change, and for each earlier change
+_BUILDER_START_TIME: Final = 3 * SECOND // 2  # the imports of `ChangedInputs.run_builder`
+
+
+def estimate_build_time(run_directory: Path, commands: Sequence[Command], has_hosts: bool) -> int:
+    """Return the wall nanoseconds until all hosts have the input of a change after `commands`.
+
+    With `has_hosts`, each host builds that input again once it has the command.
+    """
+    plan = load_run_config(run_directory / "input", is_verified=True).plan
+    contact_count = len(plan.contacts.start) * (2 + len(list_changes(commands)))
+    build_time = len(plan.flows) * _BUILD_TIME_PER_FLOW + contact_count * _BUILD_TIME_PER_CONTACT
+    return 2 * build_time + _BUILDER_START_TIME if has_hosts else build_time
 
 
 def _probe_load_limit(run_config: RunConfig, scenario: Scenario, change: Change) -> int:

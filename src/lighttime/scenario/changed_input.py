@@ -1,8 +1,8 @@
 """The input of a paced run after its `apply` commands, saved so that a host builds it once.
 
 It follows from the run's input and its commands, so a missing or damaged copy is built again.
-A copy omits the nodes, flows and first routing tables that the run's own input has, so that node
-processes continue to share them (journal/live-changes.md).
+A copy omits the nodes, flows, contact columns and first routing tables that the run's own input
+has, so that node processes continue to share them (journal/live-changes.md).
 """
 
 import fcntl
@@ -100,21 +100,27 @@ class ChangedInputs:
         """Return the input after `changes`, if it is saved and intact."""
         if not changes:
             return self.base
+        base, directory = self.base, self._get_input_directory(changes)
         try:
-            saved = load_run_config(self._get_input_directory(changes), is_verified=is_verified)
+            saved = load_run_config(directory, base, is_verified=is_verified)
         except InputError:
             return None
-        base = self.base
         tables = base.revisions[0].routing_tables if base.revisions else base.routing_tables
-        return _replace_shared_parts(saved, base.plan.nodes, tables, self._restore_flows)
+        has_rules = any(branch.source.change.products for branch in saved.list_branches())
+
+        def restore_flows(flows: list[Flow]) -> list[Flow]:
+            # A new list writes each flow's reference count, which copies their shared pages. But
+            # after a product rule, `Stage.flows` must be another list.
+            return self._restore_flows(flows) if flows or has_rules else self._first_flows
+
+        return _replace_shared_parts(saved, base.plan.nodes, tables, restore_flows)
 
     def load_input(self, changes: Sequence[str], *, is_verified: bool = False) -> RunConfig:
         """Return the input after `changes`. Unless it is saved, this builds and saves it."""
         if run_config := self.find_input(changes, is_verified=is_verified):
             return run_config
         with self._hold_lock("builder.lock"):  # all nodes of a host may start without the input
-            run_config = self.find_input(changes)
-            return run_config or self.wait_for_builder(self.start_builder(changes), changes)
+            return self.find_input(changes) or self.run_builder(changes)
 
     def save_input(self, changes: Sequence[str], build_input: Callable[[], RunConfig]) -> None:
         """Do nothing if a copy is intact. Those before the previous change are deleted."""
@@ -124,30 +130,21 @@ class ChangedInputs:
                 return
             saved = _replace_shared_parts(build_input(), [], {}, self._omit_flows)
             shutil.rmtree(input_directory, ignore_errors=True)  # processes may still map its files
-            save_run_config(saved, input_directory)
+            save_run_config(saved, input_directory, self.base)
             for path in input_directory.parent.glob("*-*"):
                 if int(path.name.partition("-")[0]) < len(changes) - 1:
                     shutil.rmtree(path, ignore_errors=True)
 
-    def start_builder(self, changes: Sequence[str]) -> subprocess.Popen[bytes]:
-        """Save the input in another process, because planners start threads."""
-        builder = subprocess.Popen(
+    def run_builder(self, changes: Sequence[str]) -> RunConfig:
+        """Save the input in another process, because planners start threads, and return it."""
+        builder = subprocess.run(
             [sys.executable, "-P", "-m", "lighttime.scenario.rehearsal"],
-            stdin=subprocess.PIPE,
+            input=msgspec.json.encode(changes),
             stderr=subprocess.PIPE,
             cwd=self.directory,
+            check=False,
         )
-        assert builder.stdin is not None
-        with builder.stdin as pipe:
-            pipe.write(msgspec.json.encode(changes))
-        return builder
-
-    def wait_for_builder(
-        self, builder: subprocess.Popen[bytes], changes: Sequence[str]
-    ) -> RunConfig:
-        assert builder.stderr is not None
-        with builder:
-            message = builder.stderr.read().decode(errors="replace").strip()
+        message = builder.stderr.decode(errors="replace").strip()
         if (run_config := self.find_input(changes)) is None:
             reason = message or f"exit status {builder.returncode}"
             path = self._get_input_directory(changes)

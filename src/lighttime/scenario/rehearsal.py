@@ -61,7 +61,7 @@ def build_changed_input(inputs: ChangedInputs, changes: Sequence[str]) -> RunCon
 
 
 def main() -> None:
-    """The process of `ChangedInputs.start_builder`."""
+    """The process of `ChangedInputs.run_builder`."""
     changes = msgspec.json.decode(sys.stdin.buffer.read(), type=list[str])
     try:
         inputs = ChangedInputs(Path())

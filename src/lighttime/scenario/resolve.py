@@ -172,8 +172,10 @@ def _resolve_past_radios(scenario: Scenario, seed: int, radio: ContactTable) -> 
         seed = source.get_past_seed(seed)
         base_radio = resolve_contacts(get_past_scenario(scenario, source.time), seed)[0]
         # A replay that tests a cause may have edited the past itself.
-        differences = subtract_contacts(radio, base_radio), subtract_contacts(base_radio, radio)
-        is_past_edited = any((table.start < source.time).any() for table in differences)
+        is_past_edited = radio is not base_radio and any(
+            (subtract_contacts(*pair).start < source.time).any()
+            for pair in ((radio, base_radio), (base_radio, radio))
+        )
         radios.append(radio := radio if is_past_edited else base_radio)
     return radios[::-1]
 

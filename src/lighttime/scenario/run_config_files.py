@@ -87,12 +87,38 @@ class _Manifest(_Header):
     plan: _PlanFields
     run_config: _RunConfigFields = msgspec.field(name="replay")
     routing_tables: list[str]
+    base_columns: dict[str, str] = {}  # by the name of an omitted file; see `save_run_config`
+
+
+def _list_columns(run_config: RunConfig) -> dict[str, NDArray[Any]]:
+    """Return the arrays of the links and of the three contact tables, by file name."""
+    tables = {
+        "planned": run_config.plan.contacts,
+        "radio": run_config.radio,
+        "actual": run_config.actual,
+    }
+    arrays = {name: getattr(run_config.plan, name) for name in _LINK_COLUMNS}
+    for prefix, table in tables.items():
+        arrays |= {f"{prefix}_{name}": getattr(table, name) for name in _TABLE_COLUMNS}
+    return arrays
+
+
+def _find_equal_column(array: NDArray[Any], columns: dict[str, NDArray[Any]]) -> str | None:
+    for name, column in columns.items():
+        if column is array or (
+            (column.dtype, column.shape) == (array.dtype, array.shape)
+            and np.array_equal(column[:1], array[:1])  # rejects most columns without a pass
+            and np.array_equal(column, array)
+        ):
+            return name
+    return None
 
 
 class _ArrayPacker:
     """Joins the arrays of the manifest's structs, so that they take one file and one mapping."""
 
-    def __init__(self) -> None:
+    def __init__(self, base_columns: dict[str, NDArray[Any]]) -> None:
+        self._base_columns = base_columns
         self.parts: list[NDArray[np.uint8]] = []
         self._size = 0
         # By identity, with the array that keeps it unique. Branches share most of their tables.
@@ -102,6 +128,8 @@ class _ArrayPacker:
         """Append `array`, 8-byte aligned, and return the `np.ndarray` arguments that locate it."""
         if id(array) in self._locations:
             return self._locations[id(array)][1]
+        if name := _find_equal_column(array, self._base_columns):
+            return {"base_column": name}
         location = {"shape": array.shape, "dtype": array.dtype.str, "offset": self._size}
         self._locations[id(array)] = array, location
         padding = np.zeros(-array.nbytes % 8, dtype=np.uint8)
@@ -130,17 +158,19 @@ def _compute_checksum(path: Path) -> str:
         return hashlib.file_digest(file, xxh3_128).hexdigest()
 
 
-def save_run_config(run_config: RunConfig, directory: Path) -> None:
-    """Write `run_config` as regular files directly in `directory`. The manifest is written last."""
+def save_run_config(run_config: RunConfig, directory: Path, base: RunConfig | None = None) -> None:
+    """Write `run_config` as regular files directly in `directory`. The manifest is written last.
+
+    Arrays that equal a column of `base` are omitted, so `load_run_config` needs the same `base`.
+    """
     directory.mkdir(parents=True, exist_ok=True)
-    tables = {
-        "planned": run_config.plan.contacts,
-        "radio": run_config.radio,
-        "actual": run_config.actual,
-    }
-    arrays = {name: getattr(run_config.plan, name) for name in _LINK_COLUMNS}
-    for prefix, table in tables.items():
-        arrays |= {f"{prefix}_{name}": getattr(table, name) for name in _TABLE_COLUMNS}
+    base_columns = _list_columns(base) if base else {}
+    arrays, base_names = {}, {}
+    for name, array in _list_columns(run_config).items():
+        if base_name := _find_equal_column(array, base_columns):
+            base_names[name] = base_name
+        else:
+            arrays[name] = array
     for index, array in enumerate(run_config.routing_tables.values()):
         arrays[f"routing_{index}"] = array
     manifest = {
@@ -149,7 +179,9 @@ def save_run_config(run_config: RunConfig, directory: Path) -> None:
         "replay": _select_fields(run_config, _RunConfigFields),
         "routing_tables": list(run_config.routing_tables),
     }
-    packer = _ArrayPacker()
+    if base_names:
+        manifest["base_columns"] = base_names
+    packer = _ArrayPacker(base_columns)
     encoded = msgspec.json.encode(manifest, enc_hook=packer.add_array)
     if packer.parts:
         arrays[_PACKED_NAME] = np.concatenate(packer.parts)
@@ -164,18 +196,22 @@ def save_run_config(run_config: RunConfig, directory: Path) -> None:
         temporary_path.write_bytes(encoded)
 
 
-def load_run_config(directory: Path, *, is_verified: bool = False) -> RunConfig:
+def load_run_config(
+    directory: Path, base: RunConfig | None = None, *, is_verified: bool = False
+) -> RunConfig:
     """Load a saved `RunConfig`. Its arrays are read-only mappings, shared between processes.
 
     With `is_verified`, another process has just compared the checksums.
     """
     try:
-        return _map_run_config(directory, is_verified)
-    except (OSError, ValueError, EOFError, msgspec.DecodeError) as error:
+        return _map_run_config(directory, _list_columns(base) if base else {}, is_verified)
+    except (OSError, KeyError, ValueError, EOFError, msgspec.DecodeError) as error:
         raise InputError(f"{directory}: cannot load the run's input: {error}") from error
 
 
-def _map_run_config(directory: Path, is_verified: bool) -> RunConfig:
+def _map_run_config(
+    directory: Path, base_columns: dict[str, NDArray[Any]], is_verified: bool
+) -> RunConfig:
     def verify_file(name: str) -> Path:
         if checksums is not None and checksums.get(name) != _compute_checksum(directory / name):
             raise ValueError(
@@ -190,10 +226,16 @@ def _map_run_config(directory: Path, is_verified: bool) -> RunConfig:
         with _HEADER_LOCK:
             return np.asarray(np.load(path, mmap_mode="r"))
 
+    def map_column(name: str) -> NDArray[Any]:
+        base_name = manifest.base_columns.get(name)
+        return base_columns[base_name] if base_name else map_array(name)
+
     def map_table(prefix: str) -> ContactTable:
-        return ContactTable(**{name: map_array(f"{prefix}_{name}") for name in _TABLE_COLUMNS})
+        return ContactTable(**{name: map_column(f"{prefix}_{name}") for name in _TABLE_COLUMNS})
 
     def map_packed_array(_: type, location: dict[str, Any]) -> NDArray[Any]:
+        if "base_column" in location:
+            return base_columns[location["base_column"]]
         return np.ndarray(buffer=map_array(_PACKED_NAME).data, **location)
 
     encoded = (directory / _MANIFEST_NAME).read_bytes()
@@ -209,7 +251,7 @@ def _map_run_config(directory: Path, is_verified: bool) -> RunConfig:
     if version < FORMAT_VERSION:
         encoded = migrate_run_input(encoded, version)
     manifest = msgspec.json.decode(encoded, type=_Manifest, dec_hook=map_packed_array)
-    link_columns: dict[str, Any] = {name: map_array(name) for name in _LINK_COLUMNS}
+    link_columns: dict[str, Any] = {name: map_column(name) for name in _LINK_COLUMNS}
     plan_fields = msgspec.structs.asdict(manifest.plan) | link_columns
     return RunConfig(
         plan=Plan(contacts=map_table("planned"), **plan_fields),

@@ -21,7 +21,7 @@ from lighttime.cluster.launch.command_registers import (
 )
 from lighttime.cluster.launch.run_options import MAX_SPEED, MIN_SPEED, parse_speed
 from lighttime.cluster.local.command_log import HOLD_LEAD_TIME
-from lighttime.cluster.manifest import Manifest, open_run
+from lighttime.cluster.manifest import Manifest, open_run, read_manifest
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_duration, describe_size
@@ -31,7 +31,7 @@ from lighttime.scenario.pace import Pace
 RETRY_TIMEOUT_S: Final = 20.0  # for a clock that is starting, and for competing proposers
 MAX_TOTAL_CHANGE_SIZE: Final = 4_000_000  # bytes; every vote carries all changes
 _MAX_BACKOFF_S: Final = 0.3
-# A change is prepared for the time that the clock reaches after this many wall nanoseconds.
+# A change is prepared for the time that the clock reaches after its build and this wall time.
 _MIN_CHANGE_MARGIN: Final = 2 * HOLD_LEAD_TIME
 _MIN_ATTEMPT_COUNT: Final = 3  # even if each prepares a change for longer than the timeout
 
@@ -208,7 +208,7 @@ def change_run(
     run_directory: Path | str, changes: Path | str | Mapping[str, Any], *, at: str | None = None
 ) -> ChangeResult:
     """Do what `lighttime control RUN apply` does. `changes` is a file, or a mapping of its keys."""
-    from lighttime.emulator.live_changes import build_apply_command  # imports the planner
+    from lighttime.emulator import live_changes  # imports the planner
 
     margin = _MIN_CHANGE_MARGIN
     warnings: list[str] = []
@@ -216,10 +216,13 @@ def change_run(
     def prepare_command(commands: tuple[Command, ...], pace: Pace, elapsed_time: int) -> Command:
         nonlocal margin
         start_time = time.monotonic_ns()
-        reached_time = pace.compute_plan_time(elapsed_time + margin)
+        directory = Path(run_directory)
+        has_hosts = bool(read_manifest(directory).layout.hosts)
+        build_time = live_changes.estimate_build_time(directory, commands, has_hosts)
+        reached_time = pace.compute_plan_time(elapsed_time + margin + build_time)
         speed = max(segment.speed for segment in pace.segments)
-        command, warnings[:] = build_apply_command(
-            Path(run_directory), commands, changes, reached_time, speed, at
+        command, warnings[:] = live_changes.build_apply_command(
+            directory, commands, changes, reached_time, speed, at
         )
         if sum(len(item.change.encode()) for item in (*commands, command)) > MAX_TOTAL_CHANGE_SIZE:
             raise InputError(

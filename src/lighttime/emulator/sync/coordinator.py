@@ -49,11 +49,8 @@ class Coordinator:
         self._sleeper = Sleeper(table, table.coordinator, loop)
         is_local = np.array(context.node_hosts) == context.host
         self._schedule = create_dispatch_state(table, np.flatnonzero(is_local).tolist())
-        self._changes = HostChangeFollower(
-            context.run_config, context.host_directory, context.status
-        )
-        context = replace(context, run_config=self._changes.run_config)
-        self._is_local = is_local
+        self._changes = HostChangeFollower(context, is_local)
+        context = replace(context, run_config=self._changes.start_config)
         self._graph = build_contact_graph(context.run_config, is_local)
         table.header[CHANGE_COUNT] = self._changes.change_count
         self._barrier = (
@@ -94,12 +91,13 @@ class Coordinator:
 
     def _load_changes(self) -> None:
         """Grant all further times on the contacts of new `apply` commands."""
-        change_time = self._changes.poll_changes()
-        if change_time is None:
+        if (result := self._changes.poll_changes()) is None:
             return
-        self._graph = build_contact_graph(self._changes.run_config, self._is_local)
+        graphs, change_time = result
+        self._graph = graphs.graph
         if self._exchange is not None:
-            self._exchange.load_contacts(self._changes.run_config, change_time)
+            assert graphs.network_graph is not None
+            self._exchange.load_graph(graphs.network_graph, change_time)
         self._table.header[CHANGE_COUNT] = self._changes.change_count
         for node in self._schedule.nodes.tolist():
             self._sleeper.wake_process(node, HAS_INPUT)

@@ -15,6 +15,7 @@ import numpy as np
 from lighttime.emulator.checkpoints.barrier import CheckpointBarrier, HostProgress
 from lighttime.emulator.context import CoordinatorContext
 from lighttime.emulator.sync.frame_relay import FrameRelay, HostLink
+from lighttime.emulator.sync.lookahead import ContactGraph
 from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.rounds import Round, Rounds
@@ -22,7 +23,6 @@ from lighttime.emulator.sync.scheduler import UNREPORTED_COUNT, DispatchState
 from lighttime.emulator.sync.table import GENERATION, HAS_INPUT, IS_CLOSING
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import IntArray
-from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER, HEADER_SIZE
 from lighttime.transport.local_sockets import LocalReceiver
@@ -158,8 +158,8 @@ class HostExchange(MeshHandler):
         self._send_batches(mesh, record)
         return bool(record)
 
-    def load_contacts(self, run_config: RunConfig, change_time: int) -> None:
-        self._rounds.load_contacts(run_config, change_time)
+    def load_graph(self, graph: ContactGraph, change_time: int) -> None:
+        self._rounds.load_graph(graph, change_time)
 
     def has_delivered_frames(self) -> bool:
         """Return whether all received frames are in the sockets of the nodes."""

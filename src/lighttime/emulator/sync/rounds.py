@@ -11,7 +11,7 @@ from typing import Final
 import msgspec
 import numpy as np
 
-from lighttime.emulator.sync.lookahead import build_contact_graph, compute_safe_times
+from lighttime.emulator.sync.lookahead import ContactGraph, build_contact_graph, compute_safe_times
 from lighttime.emulator.sync.scheduler import DispatchState
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
@@ -51,9 +51,9 @@ class Rounds:
         self._latest_numbers = dict.fromkeys(host_nodes, -1)
         self._received: dict[int, dict[int, Round]] = {}  # by number, then by host
 
-    def load_contacts(self, run_config: RunConfig, change_time: int) -> None:
-        """Use the contacts of `run_config`, and withdraw the bounds after they begin to differ."""
-        self._graph = build_contact_graph(run_config, np.ones(len(self._event_times), np.bool_))
+    def load_graph(self, graph: ContactGraph, change_time: int) -> None:
+        """Use the contacts of `graph`, and withdraw the bounds after they begin to differ."""
+        self._graph = graph
         bounds = self._schedule.reported_bounds
         bounds[self.remote_nodes] = bounds[self.remote_nodes].clip(max=change_time)
 

@@ -1,5 +1,6 @@
 """The coordinator's inner loop: takes the nodes' reports and wakes those with a safe event."""
 
+from functools import partial
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -228,7 +229,7 @@ def _requeue_delayed_node(dispatch: DispatchState, slots: int, now: int) -> bool
     return row != 0
 
 
-@compile_kernel
+@partial(compile_kernel, nogil=True)  # `HostChangeFollower` has a thread
 def run_scheduler(
     dispatch: DispatchState,
     graph: ContactGraph,
