@@ -8,6 +8,7 @@ from lighttime.cluster.placement.epochs import (
     HostInventory,
     check_host_names,
     find_required_epoch,
+    merge_start_counts,
     plan_epoch,
 )
 from lighttime.cluster.placement.layout import HostEntry, Layout
@@ -129,3 +130,20 @@ def test_confirmed_frame_counts_unless_a_later_epoch_has_begun_to_recompute(othe
     layout = replace(UNMIRRORED, epoch=1, required_epoch=0)
     next_layout = plan_epoch(layout, [A, B], inventories, 0)
     assert next_layout.has_confirmed_frames == (other_epoch == 0)
+
+
+@pytest.mark.parametrize(
+    ("own_count", "known_counts", "expected_counts"),
+    [
+        (2, {}, [2, 5]),  # no node has started in this epoch
+        (3, {}, [3, 6]),
+        (3, {0: 1, 1: 9}, [3, 9]),
+    ],
+)
+def test_start_counts_outlast_a_lost_host(own_count, known_counts, expected_counts):
+    layout = replace(UNMIRRORED, epoch=1, start_counts=[2, 5])
+    inventories = [
+        HostInventory("a", 1, start_counts={0: own_count}),
+        HostInventory("b", 0, start_counts={1: 1}),  # an old disk
+    ]
+    assert merge_start_counts(layout, inventories, known_counts) == expected_counts

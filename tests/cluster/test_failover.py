@@ -94,6 +94,25 @@ def wait_for_hosts(run_directory, daemon, names):
     return layout
 
 
+def test_restarts_on_a_lost_host_are_counted_without_a_launcher(cluster):
+    cluster.start_run("abc")
+    cluster.launcher.kill()
+
+    def get_node():
+        return get_run_status(cluster.run_directory).nodes[0]
+
+    os.kill(get_node().pid, signal.SIGKILL)
+    wait_for_status(
+        cluster.run_directory, "running", lambda status: status.nodes[0].restart_count == 1
+    )
+    time.sleep(2)  # for the next heartbeats
+    name = get_node().host
+    destroy_host(cluster.testbed, cluster.daemons[name])
+    names = set("abc") - {name}
+    wait_for_hosts(cluster.run_directory, cluster.daemons[min(names)], names)
+    assert get_node().restart_count >= 2  # a loaded machine can take more than one epoch
+
+
 def test_five_hosts_survive_the_loss_of_each_node_host_without_a_launcher(cluster):
     cluster.start_run("abcde")
     cluster.launcher.kill()

@@ -96,9 +96,6 @@ def test_last_host_continues_from_its_own_copies(
     assert count_restores(run.directory) == len(run.plan.nodes)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restart-count-of-a-moved-node.md"
-)
 def test_restart_of_a_moved_node_is_counted(testbed, scenario_directory):
     run = finish_without_closing(testbed, scenario_directory, 2, "--payload", "virtual")
     run.lose_host()

@@ -178,6 +178,17 @@ def test_changed_input_shares_the_unchanged_objects_of_the_base(rehearsal):
     assert [flow.name for flow in changed.plan.flows] == ["science", "science (as bulk)"]
 
 
+def test_input_after_an_outage_has_files_for_only_the_actual_contacts(rehearsal):
+    command = rehearsal.apply_change({"faults": [{"kind": "outage", "link": "a->b", "end": 3000}]})
+    inputs = ChangedInputs(rehearsal.directory)
+    base, changed = inputs.base, inputs.find_input([command.change])
+    assert changed.plan.flows is base.plan.flows
+    assert changed.plan.contacts.start is base.plan.contacts.start
+    assert changed.scripted_changes[0].source.contacts.end is base.plan.contacts.end
+    paths = (rehearsal.directory / CHANGED_INPUTS_PATH).glob("*/*_*.npy")
+    assert {path.name.partition("_")[0] for path in paths} == {"actual"}
+
+
 def test_network_of_an_export_has_the_plan_and_forecast_after_all_changes(rehearsal):
     rule = {"flow": "science", "priority": "bulk"}
     rehearsal.apply_change({"cancel": [{"link": "a<->b", "end": 3000}], "products": [rule]})

@@ -27,6 +27,7 @@ from lighttime.cluster.launch.provisioning import (
     place_on_hosts,
 )
 from lighttime.cluster.launch.voters import Voters
+from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.manifest import Manifest, read_manifest, update_manifest
 from lighttime.cluster.placement.epochs import (
     HostInventory,
@@ -132,7 +133,10 @@ class _Proposal(EpochProposal):
         voters: Voters | None,
         survey: Survey | None,
     ) -> None:
-        super().__init__(manifest.layout, deployment, voters, survey)
+        layout = manifest.layout
+        nodes = [*range(len(layout.node_names))]
+        start_counts = HostState(run_directory, layout.run_id).read_start_counts(nodes)
+        super().__init__(layout, deployment, voters, survey, start_counts)
         self._run_directory, self._manifest, self._hosts_file = run_directory, manifest, hosts_file
         self._has_placed_nodes = False
 

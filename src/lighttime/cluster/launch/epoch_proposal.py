@@ -5,6 +5,7 @@
 
 import abc
 import time
+from collections.abc import Mapping
 from typing import Final
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from lighttime.cluster.placement.epochs import (
     HostInventory,
     find_required_epoch,
     lacks_current_replica,
+    merge_start_counts,
 )
 from lighttime.cluster.placement.layout import Layout, strip_launcher_keys
 from lighttime.cluster.placement.shares import plan_shared_epoch
@@ -36,12 +38,19 @@ class OutdatedStoreError(InputError):
 class EpochProposal(abc.ABC):
     """One proposal of the epoch after `layout`, on the hosts of `deployment`.
 
-    `voters` and `survey` are None for a run without hosts.
+    `voters` and `survey` are None for a run without hosts. `start_counts` are the last known ones,
+    by node, which stand for those of a lost disk.
     """
 
     def __init__(
-        self, layout: Layout, deployment: Deployment, voters: Voters | None, survey: Survey | None
+        self,
+        layout: Layout,
+        deployment: Deployment,
+        voters: Voters | None,
+        survey: Survey | None,
+        start_counts: Mapping[int, int],
     ) -> None:
+        self._start_counts = start_counts
         self._layout, self._deployment = layout, deployment
         self._voters, self._survey = voters, survey
         self._hosts = deployment.layout.hosts
@@ -117,7 +126,9 @@ class EpochProposal(abc.ABC):
         def plan_layout(inventories: list[HostInventory]) -> Layout:
             epoch = self._find_required_epoch(inventories)
             is_forced = force and (needs_force or lacks_current_replica(layout, inventories, epoch))
-            return self._plan_layout(inventories, epoch, is_forced=is_forced)
+            planned = self._plan_layout(inventories, epoch, is_forced=is_forced)
+            start_counts = merge_start_counts(layout, inventories, self._start_counts)
+            return replace(planned, start_counts=start_counts)
 
         def deactivate_host(index: int, host: Host) -> None:
             if inventories[index].name:

@@ -10,7 +10,7 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
@@ -47,6 +47,7 @@ class SiteState(NamedTuple):
     active_epoch_id: str = ""
     is_interrupted: bool = False  # a failover has ended its nodes, or awaits a decision
     awaited_names: frozenset[str] = frozenset()
+    start_counts: Mapping[int, int] = {}
 
 
 class FailoverSite(Protocol):
@@ -85,8 +86,14 @@ class _Attempt:
     """One reading of the hosts that have `heartbeats`, and at most one proposal and deployment."""
 
     def __init__(
-        self, site: FailoverSite, state: SiteState, heartbeats: dict[str, Heartbeat], key: bytes
+        self,
+        site: FailoverSite,
+        state: SiteState,
+        heartbeats: dict[str, Heartbeat],
+        start_counts: Mapping[int, int],
+        key: bytes,
     ) -> None:
+        self._start_counts = start_counts
         self._site, self._origin, self._layout = site, state.origin, state.layout
         self._awaited_names = rules.list_awaited_hosts(heartbeats)
         answering = [host for host in state.layout.list_members() if host.name in heartbeats]
@@ -174,7 +181,8 @@ class _Attempt:
                 daemon.upload_input(self._site.input_directory)
 
         deployment.map_hosts(upload_input)
-        if next_layout := _Proposal(layout, deployment, self._voters, survey).choose_epoch():
+        proposal = _Proposal(layout, deployment, self._voters, survey, self._start_counts)
+        if next_layout := proposal.choose_epoch():
             names = ", ".join(host.name for host in hosts)
             _logger.info(
                 "run %s: failing over to epoch %d on %s", layout.run_id, next_layout.epoch, names
@@ -233,6 +241,7 @@ class Failover:
             awaited_names=state.awaited_names,
             silent_names=detector.list_silent_hosts(),
             steady_names=detector.list_steady_hosts(),
+            start_counts=dict(state.start_counts),
         )
 
     def receive_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
@@ -343,7 +352,8 @@ class Failover:
     ) -> None:
         if time.monotonic() < self._retry_time:
             return
-        attempt = self._attempt = _Attempt(self._site, state, heartbeats, self._key)
+        start_counts = detector.start_counts.copy()
+        attempt = self._attempt = _Attempt(self._site, state, heartbeats, start_counts, self._key)
 
         def run_attempt() -> None:
             problem, delay = "", random.uniform(*_RETRY_DELAY_RANGE) * detector.interval_s

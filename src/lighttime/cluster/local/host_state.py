@@ -274,6 +274,9 @@ class HostState:
 
         return list(map(restore_node, statuses))
 
+    def read_start_counts(self, nodes: list[int]) -> dict[int, int]:
+        return {status.node: status.start_count for status in self.read_statuses(nodes)}
+
     def _read_snapshot(self) -> dict[int, NodeStatus]:
         try:
             statuses = read_record(self.snapshot_path, list[NodeStatus])

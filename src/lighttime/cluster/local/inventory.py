@@ -68,7 +68,10 @@ def read_inventory(state: HostState) -> HostInventory:
         if any(frame.confirmed_sequence for frame in _read_frames(directory))
     )
     confirmed_epoch = next(confirmed_epochs, NO_EPOCH)
-    inventory = HostInventory(name, layout.epoch, served_epoch, {}, {}, confirmed_epoch)
+    start_counts = state.read_start_counts(assignment.get_nodes())
+    inventory = HostInventory(
+        name, layout.epoch, served_epoch, {}, {}, confirmed_epoch, start_counts=start_counts
+    )
     for directory, identity in replicas:
         is_mirror = directory.parent == state.mirror_directory
         (inventory.mirrors if is_mirror else inventory.stores)[identity.node] = identity.epoch

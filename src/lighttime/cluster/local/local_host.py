@@ -162,7 +162,11 @@ class LocalHost:
             if state.served_path.exists():  # if damaged, it stands for `installed`
                 write_record(state.served_path, state.read_served_epoch())
             demote_stores(state, assignment)
-        progress = state.restore_progress(map(NodeStatus, assignment.get_nodes()))
+        start_counts = dict(enumerate(assignment.layout.start_counts))
+        progress = state.restore_progress(
+            NodeStatus(node, start_count=start_counts.get(node, 0))
+            for node in assignment.get_nodes()
+        )
         state.snapshot_path.unlink(missing_ok=True)  # a full disk must leave no closed phase
         state.write_snapshot(progress)
         state.failure_path.unlink(missing_ok=True)

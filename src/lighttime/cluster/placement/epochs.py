@@ -1,5 +1,7 @@
 """Plans a run's next epoch from what its hosts hold, without I/O. See docs/internals/epochs.md."""
 
+from collections.abc import Mapping
+
 import msgspec
 
 from lighttime.cluster.placement.layout import HostEntry, Layout, relocate_nodes
@@ -18,6 +20,29 @@ class HostInventory(msgspec.Struct, frozen=True):
     mirrors: dict[int, int] = {}
     confirmed_epoch: int = NO_EPOCH  # of its newest replica that has a commit under the clock
     is_continuous: bool = False  # its daemon has not restarted since it received `epoch`
+    start_counts: dict[int, int] = {}  # by node of its assignment
+
+
+def merge_start_counts(
+    layout: Layout, inventories: list[HostInventory], known_counts: Mapping[int, int]
+) -> list[int]:
+    """Return how often each node's process has started, up to the end of the epoch of `layout`.
+
+    `known_counts` are by node, and may be out of date. All hosts start an epoch together, so a node
+    that no inventory has is taken to have started in it if another node has.
+    """
+    counts = layout.start_counts or [0] * len(layout.node_names)
+    current_counts = {
+        node: count
+        for inventory in inventories
+        if inventory.epoch == layout.epoch
+        for node, count in inventory.start_counts.items()
+    }
+    has_started = any(count > counts[node] for node, count in current_counts.items())
+    return [
+        max(count, known_counts.get(node, 0), current_counts.get(node, count + has_started))
+        for node, count in enumerate(counts)
+    ]
 
 
 def check_host_names(layout: Layout, hosts: list[HostEntry], disk_names: list[str]) -> None:

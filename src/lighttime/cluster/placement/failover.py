@@ -27,6 +27,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     awaited_names: frozenset[str] = frozenset()  # the clock, a commit or a recovery waits for them
     silent_names: frozenset[str] = frozenset()  # no answer for `failover_timeout`
     steady_names: frozenset[str] = frozenset()  # every answer for `failover_timeout`
+    start_counts: dict[int, int] = {}  # by node of its own, so that they outlast its disk
 
 
 def list_awaited_hosts(heartbeats: Mapping[str, Heartbeat]) -> set[str]:

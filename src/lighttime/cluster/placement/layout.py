@@ -75,6 +75,7 @@ class Layout(msgspec.Struct, frozen=True):
     lost_hosts: list[HostEntry] = []  # removed by failovers; they rejoin once they answer
     home_hosts: list[str] = []  # the name of each node's preferred host; empty means `node_hosts`
     commands: tuple[Command, ...] = ()  # that the voters chose in earlier epochs
+    start_counts: list[int] = []  # `NodeStatus.start_count` when this epoch was proposed
 
     def is_failover_of(self, layout: "Layout") -> bool:
         """Return whether failovers alone have led from the epoch of `layout` to this one."""

@@ -42,6 +42,7 @@ class FailureDetector:
         self.interval_s = min(_MAX_INTERVAL_S, self.timeout_s / _MIN_HEARTBEATS_PER_TIMEOUT)
         # Excludes this process's own pauses, during which it could not have heard any host.
         self.observed_time = 0.0
+        self.start_counts: dict[int, int] = {}  # by node: the greatest of all heartbeats
         self._tick_time = time.monotonic()
         self._layout, self._name, self._get_heartbeat = layout, name, get_heartbeat
         self._closed = threading.Event()
@@ -87,6 +88,8 @@ class FailureDetector:
 
     def _record_answer(self, peer: _Peer, heartbeat: Heartbeat, request_time: float) -> None:
         peer.heartbeat, peer.answer_time = heartbeat, self.observed_time
+        for node, count in heartbeat.start_counts.items():
+            self.start_counts[node] = max(count, self.start_counts.get(node, 0))
         if 0 <= heartbeat.known_epoch <= self._get_heartbeat().known_epoch:
             peer.support_time = request_time
 
