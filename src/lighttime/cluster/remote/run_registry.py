@@ -74,6 +74,7 @@ class _DaemonSite:
             active_epoch_id=layout.epoch_id,
             is_interrupted=host.has_pending_failover(),  # it keeps restarted hosts unconfirmed
             awaited_names=awaited_names,
+            start_counts=host.state.read_start_counts(assignment.get_nodes()),
         )
 
     def learn_record(self, record: EpochRecord) -> None:
