@@ -62,6 +62,26 @@ lead of a link each take longer, and a build that outlasts its margin is repeate
 Nodes now load in turn, over half of the time to the load limit. Two faults then had lags of 0.4 and 0.5 s, but at a load average of 150, so the gain is not
 established. It cannot help when all nodes adopt a new plan at one plan time.
 
+### An outage of one link
+
+`benchmarks/control_latency.py` on one day of `stress` (300,000 contacts), compiled, a single run each at a load average of 135 to 260, where
+nodes lag by 0.2 to 0.4 s without any command. So only the CPU time and the memory are established. Times count from the start of the process.
+
+| | Returns | Takes effect | Nodes' CPU above idle | Memory | Lag | Delay error, p99 |
+|---|---|---|---|---|---|---|
+| Before | 5.8 s | 7.7 s | 17 s | +1.7 GB | 1.5 s | 5.2% |
+| After | 2.8 s | 4.1 s | 8 s | +1.0 GB | 0.4 s | 1.5% |
+
+| Cost | Change | Its own gain |
+|---|---|---|
+| The coordinator granted nothing while it verified the input and sorted its contacts. | A thread does both, and the scheduler releases the GIL. | Not measured separately |
+| A saved input had five copies of the contacts, in 25 files. | It refers to the equal columns of the run's input. | For 1.2 million contacts: 281 to 55 MB, and the command's build from 2.5 to 1.5 CPU s |
+| A node's new list of flows wrote 2,100 reference counts. | Without product rules, it keeps the first list. | With the former: a load from 10 to 5 ms, and from 2.3 to 1.6 MB |
+| A large run's first build always outlasted its margin, and was repeated. | The margin includes an estimate, and with several hosts their own builds. | One build instead of two, unless the machine is overloaded or the planner runs |
+
+The memory is mostly pages that a node copies when it first runs this code: a second change takes 0.2 GB. The goal of 2 s is still missed. The command's imports take over 1 s, its
+build 0.6 s, and the nodes have promised up to 1 s ahead.
+
 ## Evidence
 
 - In-process, 260 random networks took 1,758 changes of all kinds, each loaded at a random time up to its limit. About a quarter began as a sample of

@@ -53,6 +53,13 @@ Nine nodes run slower on three machines than on one.
 - A non-empty node log was reported as an error. Nodes also log that they wait for a mirror, which
   is normal when hosts start at different speeds. The warning now follows the exception count.
 
+## Restart counts of moved nodes
+
+Each host counted the starts of its nodes in its own snapshot, so a moved node began again at 0: after two failovers and a kill, the counts were
+1, 2 and 3. The launcher's snapshot cannot fix that, because a failover needs no launcher. The proposer of an epoch now puts the counts in its
+`Layout`. It takes them from the inventories and, for a lost disk, from the heartbeats or the run directory's snapshot. A restart
+between the last of those and the loss of the host is unknown to everyone.
+
 ## Forking on several cores
 
 Forking 1,000 nodes took 12 s of the supervisor's system time, in series. Intermediate parents, one
