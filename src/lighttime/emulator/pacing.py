@@ -27,6 +27,11 @@ IDLE_TIME_DIVISOR: Final = 500
 LAG_COMMIT_DIVISOR: Final = 50
 
 
+def compute_admission_lead(node_count: int) -> int:
+    """Return the wall nanoseconds by which an admission time can be ahead of the clock."""
+    return 2 * max(MIN_ADMISSION_PERIOD, node_count * ADMISSION_PERIOD_PER_NODE)
+
+
 class Pacer:
     """The periods of each `node` have their own phase, so that idle nodes wake and sync in turn."""
 
@@ -36,7 +41,7 @@ class Pacer:
         self._hold_time = NEVER
         self._node = node
         self._node_count = node_count
-        self._wall_period = max(MIN_ADMISSION_PERIOD, node_count * ADMISSION_PERIOD_PER_NODE)
+        self._wall_period = compute_admission_lead(node_count) // 2
         self._set_speed(speed)
         self._clock_commit_time: int | None = None
         self._active_until = 0  # an elapsed time
@@ -131,5 +136,4 @@ class Pacer:
 
 def bound_admission_delay(speed: float, node_count: int) -> int:
     """Return the plan time by which an admission time can exceed the clock."""
-    wall_period = max(MIN_ADMISSION_PERIOD, node_count * ADMISSION_PERIOD_PER_NODE)
-    return int(2 * wall_period * speed) + PAUSE_ADMISSION_TIME
+    return int(compute_admission_lead(node_count) * speed) + PAUSE_ADMISSION_TIME

@@ -14,6 +14,7 @@ from lighttime.emulator.context import (
     STATUS_PHASE,
     STATUS_WALL_ORIGIN,
 )
+from lighttime.emulator.pacing import compute_admission_lead
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.commands import (
@@ -58,8 +59,8 @@ class CommandPublisher:
     def hold_clock(self, commands: tuple[Command, ...]) -> int | None:
         """Make `commands` the host's durable log, and limit its clock until `publish_commands`.
 
-        Return the elapsed time that no node of the host has passed or will pass, or None if the
-        host has no clock or is stopping.
+        Return the elapsed time that no node of the host has passed or will pass, even with its
+        admission time, or None if the host has no clock or is stopping.
         """
         previous, elapsed_time = _read_intact_log(self._state), read_elapsed_time(self._state)
         hold_time = 0 if elapsed_time is None else elapsed_time + HOLD_LEAD_TIME
@@ -67,9 +68,11 @@ class CommandPublisher:
             hold_time = min(hold_time, previous.hold_time)
         self._write_log(previous, CommandLog(commands, hold_time))
         elapsed_time = read_elapsed_time(self._state)  # of any node that has not seen the hold
-        if elapsed_time is None or self._state.stop_path.exists():
+        assignment = self._state.read_assignment()
+        if elapsed_time is None or assignment is None or self._state.stop_path.exists():
             return None
-        return max(hold_time, elapsed_time)
+        admission_lead = compute_admission_lead(len(assignment.layout.node_names))
+        return max(hold_time, elapsed_time + admission_lead)
 
     def end_abandoned_hold(self) -> None:
         """On one machine, complete the work of a `control` process that was killed."""
