@@ -7,13 +7,19 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import lighttime
-from lighttime.cluster.consensus.voter import Accept, Learn
+from lighttime.cluster.consensus.voter import Accept, Learn, Read
+from lighttime.cluster.launch import control
 from lighttime.cluster.launch.status import get_run_status
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.manifest import read_manifest
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
-from lighttime.scenario.commands import CommandLog, read_command_log, read_commands
+from lighttime.scenario.commands import (
+    COMMAND_LOG_PATH,
+    CommandLog,
+    read_command_log,
+    read_commands,
+)
 from tests.support.cluster import (
     find_local_hosts,
     read_summary,
@@ -21,6 +27,7 @@ from tests.support.cluster import (
     wait_for_status,
     wait_until,
 )
+from tests.support.commands import run_main
 from tests.support.paced_cluster import Cluster
 from tests.support.steering import wait_for_pause
 
@@ -31,6 +38,20 @@ class ProposerDeathError(Exception):
 
 def read_host_log(daemon):
     return read_command_log(find_local_hosts(daemon.directory)[0].state.directory)
+
+
+def abandon_pause(directory, monkeypatch, request_type):
+    """Propose a pause, and abort before the first request of `request_type`."""
+    send_requests = Voters._send_requests
+
+    def send_or_die(voters, requests):
+        if any(isinstance(request, request_type) for request in requests.values()):
+            raise ProposerDeathError
+        return send_requests(voters, requests)
+
+    with monkeypatch.context() as patch, pytest.raises(ProposerDeathError):
+        patch.setattr(Voters, "_send_requests", send_or_die)
+        lighttime.pause_run(directory)
 
 
 def test_a_pause_survives_a_failover_without_a_launcher(testbed):
@@ -87,17 +108,9 @@ def test_the_hosts_decide_the_command_of_a_dead_proposer(
 ):
     cluster = Cluster(testbed)
     cluster.start_run("ab")
-    directory, send_requests = cluster.run_directory, Voters._send_requests
-
-    def send_or_die(voters, requests):
-        if any(isinstance(request, request_type) for request in requests.values()):
-            raise ProposerDeathError
-        return send_requests(voters, requests)
-
+    directory = cluster.run_directory
     wait_for_status(directory, "running")
-    with monkeypatch.context() as patch, pytest.raises(ProposerDeathError):
-        patch.setattr(Voters, "_send_requests", send_or_die)
-        lighttime.pause_run(directory)
+    abandon_pause(directory, monkeypatch, request_type)
     hold_time = read_host_log(cluster.daemons["a"]).hold_time
     assert hold_time
     for daemon in cluster.daemons.values():
@@ -108,6 +121,92 @@ def test_the_hosts_decide_the_command_of_a_dead_proposer(
     else:
         wait_for_status(directory, "running", lambda s: s.plan_time_s > hold_time / SECOND + 1)
     cluster.check_bundles()
+
+
+def test_the_launcher_ends_a_hold_if_the_majority_needs_the_run_directory(testbed, monkeypatch):
+    cluster = Cluster(testbed)
+    cluster.has_mirrors = False
+    cluster.start_run("ab")
+    directory = cluster.run_directory
+    wait_for_status(directory, "running")
+    cluster.daemons["b"].cut_power()
+    abandon_pause(directory, monkeypatch, Accept)
+    hold_time = read_host_log(cluster.daemons["a"]).hold_time
+    assert hold_time
+    wait_for_status(directory, "running", lambda s: s.plan_time_s > hold_time / SECOND + 1)
+    assert read_host_log(cluster.daemons["a"]) == CommandLog()
+    cluster.check_bundles()
+
+
+def test_a_restore_of_the_command_log_does_not_extend_a_hold(testbed, monkeypatch):
+    cluster = Cluster(testbed)
+    cluster.start_run("ab")
+    directory, send_requests = cluster.run_directory, Voters._send_requests
+    (host,) = find_local_hosts(cluster.daemons["a"].directory)
+    wait_for_status(directory, "running")
+    hold_times = []
+
+    def restore_before_accept(voters, requests):
+        if not hold_times and any(isinstance(request, Accept) for request in requests.values()):
+            hold_times.append(read_host_log(cluster.daemons["a"]).hold_time)
+            (host.state.directory / COMMAND_LOG_PATH).unlink()
+            send_requests(voters, {"a": Read()})
+            hold_times.append(read_host_log(cluster.daemons["a"]).hold_time)
+        return send_requests(voters, requests)
+
+    monkeypatch.setattr(Voters, "_send_requests", restore_before_accept)
+    wait_for_pause(directory, lighttime.pause_run(directory))
+    assert hold_times[0] == hold_times[1]
+    cluster.check_bundles()
+
+
+def test_an_undecided_command_exits_with_1_and_takes_effect_once(testbed, monkeypatch, capsys):
+    cluster = Cluster(testbed)
+    cluster.start_run("abc")
+    directory, send_requests = cluster.run_directory, Voters._send_requests
+    wait_for_status(directory, "running")
+
+    def lose_hosts_after_accept(voters, requests):
+        answers = send_requests(voters, requests)
+        if not any(isinstance(request, Accept) for request in requests.values()):
+            return answers
+        for name in "bc":
+            cluster.daemons[name].cut_power()
+        return {"a": answers["a"]}
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Voters, "_send_requests", lose_hosts_after_accept)
+        patch.setattr(control, "RETRY_TIMEOUT_S", 0)
+        assert run_main("control", directory, "pause") == 1
+    message = capsys.readouterr().err
+    assert "undecided" in message
+    assert "no majority" in message
+
+    cluster.start_daemons(*"bc")
+    wait_until(lambda: read_commands(directory), "the hosts have chosen the command")
+    (pause,) = read_commands(directory)
+    wait_for_pause(directory, pause)
+    cluster.submit_bundle("during-pause")
+    cluster.check_bundles()
+    assert read_commands(directory) == (pause,)
+
+
+def test_a_rebuilt_run_directory_continues_a_pause(testbed):
+    cluster = Cluster(testbed)
+    cluster.start_run("ab")
+    directory = cluster.run_directory
+    pause = lighttime.pause_run(directory)
+    cluster.submit_bundle("before-loss")
+    cluster.launcher.kill()
+    shutil.rmtree(directory)
+
+    cluster.start_resume("ab")
+    wait_for_pause(directory, pause)
+    cluster.submit_bundle("after-loss")
+    resumption = lighttime.continue_run(directory)
+    wait_for_status(directory, "running", lambda s: s.plan_time_s > pause.time / SECOND + 1)
+    cluster.check_bundles()
+    assert read_commands(directory) == (pause, resumption)
 
 
 def test_nodes_on_three_hosts_obey_concurrent_commands_in_one_order(testbed, scenario_directory):

@@ -58,6 +58,7 @@ _PACED_POLL_INTERVAL_S: Final = 0.2
 _POLL_INTERVAL_PER_NODE_S: Final = 0.0003
 _STALLED_POLL_INTERVAL_S: Final = 0.5  # each such poll makes every daemon probe all others
 _SNAPSHOT_INTERVAL_S: Final = 1.0
+_HOLD_TIMEOUT_S: Final = 3.0  # no shorter than the daemons', so that they rarely compete with it
 _MAX_EXPORT_FAILURE_COUNT: Final = 5
 _MAX_NAMED_NODE_COUNT: Final = 3
 
@@ -99,6 +100,7 @@ class Monitor:
         self._max_progress: dict[tuple[int, int, int], tuple[int, ...]] = {}
         self._progress_time = time.monotonic()
         self._snapshot_time = 0.0
+        self._hold_time = time.monotonic()  # when a poll last found no hold, or ended one
         self._stop_time: float | None = None  # when `stop_requested` was first seen
         self._export_failure_count = 0
         self._failover: Failover | None = None
@@ -176,6 +178,7 @@ class Monitor:
         if manifest.layout.epoch != layout.epoch:
             return False
         self._direct_hosts(directory, manifest, statuses)
+        self._end_abandoned_holds(directory, manifest, statuses)
         self._reopen_hosts(directory, statuses)
         self._record_progress(directory, statuses, nodes)
         if self._is_stalled() and is_installed and has_partial_service(layout, statuses):
@@ -253,6 +256,18 @@ class Monitor:
             confirm_for_daemons(directory, manifest)
         self.deployment.synchronize_pace(statuses, agree_on_start)
         self.deployment.notify_hosts(direct_host)
+
+    def _end_abandoned_holds(
+        self, directory: Path, manifest: Manifest, statuses: list[HostStatus]
+    ) -> None:
+        """The daemons cannot decide a command if the majority needs the run directory's vote."""
+        layout = manifest.layout
+        if layout.has_voters() and any(s.is_held and s.epoch == layout.epoch for s in statuses):
+            if time.monotonic() < self._hold_time + _HOLD_TIMEOUT_S:
+                return
+            with contextlib.closing(Voters.open_for_launcher(directory, manifest)) as voters:
+                voters.end_holds()
+        self._hold_time = time.monotonic()
 
     def _reopen_hosts(self, directory: Path, statuses: list[HostStatus]) -> None:
         """Restart the hosts that a collection or another launcher has ended, if a node is open.

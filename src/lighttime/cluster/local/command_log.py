@@ -51,6 +51,7 @@ class CommandPublisher:
     def __init__(self, state: HostState) -> None:
         self._state = state
         self._announced_log: CommandLog | None = None
+        self._intended_log: CommandLog | None = None  # outlasts a failed write and a restore
 
     def publish_commands(self, commands: tuple[Command, ...]) -> None:
         """Make `commands` the host's durable log, and end any hold."""
@@ -64,8 +65,9 @@ class CommandPublisher:
         """
         previous, elapsed_time = _read_intact_log(self._state), read_elapsed_time(self._state)
         hold_time = 0 if elapsed_time is None else elapsed_time + HOLD_LEAD_TIME
-        if previous and previous.hold_time is not None and previous.commands == commands:
-            hold_time = min(hold_time, previous.hold_time)
+        for log in (previous, self._intended_log):
+            if log and log.hold_time is not None and log.commands == commands:
+                hold_time = min(hold_time, log.hold_time)
         self._write_log(previous, CommandLog(commands, hold_time))
         elapsed_time = read_elapsed_time(self._state)  # of any node that has not seen the hold
         assignment = self._state.read_assignment()
@@ -84,7 +86,7 @@ class CommandPublisher:
                     self.publish_commands(read_commands(self._state.directory))
 
     def _write_log(self, previous: CommandLog | None, log: CommandLog) -> None:
-        path = self._state.directory / COMMAND_LOG_PATH
+        path, self._intended_log = self._state.directory / COMMAND_LOG_PATH, log
         if log != previous:
             self._announced_log = None
             write_record(path, log)
