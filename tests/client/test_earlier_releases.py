@@ -52,4 +52,4 @@ def test_interrupted_run_resumes_and_delivers_every_bundle(fetch_files, tmp_path
 def test_change_is_refused_with_its_reason(fetch_files, tmp_path):
     change = {"settings": {"routing": {"algorithm": "sabr"}}}
     with pytest.raises(InputError, match="an earlier release started the run"):
-        build_apply_command(tmp_path / "interrupted", [], change, 0, 1.0)
+        build_apply_command(tmp_path / "interrupted", [], change, 0)

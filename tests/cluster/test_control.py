@@ -9,9 +9,10 @@ import lighttime
 from lighttime.client import Client
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S
-from lighttime.cluster.local.command_log import CommandPublisher
+from lighttime.cluster.local.command_log import CommandPublisher, read_elapsed_time
 from lighttime.cluster.local.process_lock import hold_file_lock
-from lighttime.plan.constants import SECOND
+from lighttime.emulator import pacing
+from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.commands import read_command_log, read_commands
 from lighttime.scenario.loader import load_scenario
@@ -140,6 +141,29 @@ def test_the_hold_of_a_killed_command_ends(run):
         assert max(node.plan_time_s for node in run.get_status().nodes) <= plan_time_s
     wait_for_status(run.directory, "running", lambda s: s.plan_time_s > plan_time_s + 50)
     assert read_commands(run.directory) == ()
+
+
+def test_an_earlier_speed_does_not_delay_a_change(tmp_path):
+    with start_live_run(tmp_path, make_chain_scenario(), speed=100) as run:
+        run.wait_for_nodes("rover", "relay", "earth")
+        pause = lighttime.pause_run(run.directory)
+        for speed in (100_000, 1):
+            lighttime.set_run_speed(run.directory, speed)
+        change = {"settings": ["timers.margin=5s"]}
+        assert lighttime.change_run(run.directory, change).command.time < pause.time + 2 * SECOND
+        run.stop()
+
+
+def test_no_admission_time_exceeds_the_time_of_a_hold(run, monkeypatch):
+    """With many nodes, an admission time is further ahead of the clock than a hold."""
+    monkeypatch.setattr(pacing, "ADMISSION_PERIOD_PER_NODE", SECOND)
+    (host,) = find_local_hosts(run.directory)
+    wait_until(lambda: read_elapsed_time(host.state), "the clock runs")
+    pacer = pacing.Pacer(100, 0, 3)
+    pacer.origin = time.monotonic_ns() - read_elapsed_time(host.state)
+    pacer.update_wall_time(time.monotonic_ns())
+    assert pacer.admission_time >= pacer.wall_time + 300 * SECOND
+    assert pacer.admission_time <= lighttime.pause_run(run.directory).time + MILLISECOND
 
 
 def test_an_unpaced_run_refuses_commands(scenario_directory, tmp_path):

@@ -58,7 +58,7 @@ class Rehearsal:
     def apply_change(self, source, at=None):
         commands = read_commands(self.directory)
         command, self.warnings = build_apply_command(
-            self.directory, commands, source, self.time, 60, at
+            self.directory, commands, source, self.time, at
         )
         assert self.time <= command.load_limit < command.time
         write_commands(self.directory, [*commands, command])

@@ -8,7 +8,7 @@ from typing import Any, Final
 from msgspec import structs
 
 from lighttime.emulator.divergence import find_load_limit
-from lighttime.emulator.pacing import bound_admission_delay
+from lighttime.emulator.pacing import PAUSE_ADMISSION_TIME
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_size, format_duration
@@ -116,22 +116,19 @@ def build_apply_command(
     commands: Sequence[Command],
     source: Path | str | Mapping[str, Any],
     reached_time: int,
-    speed: float,
     at: object = None,
 ) -> tuple[Command, list[str]]:
     """Return the command for the change in `source`, and its warnings, or raise `InputError`.
 
-    The clock may reach the plan time `reached_time` before the nodes read the command, at no more
-    than `speed`. The change takes effect at `at`, or else at the time that `source` states, or else
-    as early as possible.
+    The hosts hold their clocks at no more than the plan time `reached_time`. The change takes
+    effect at `at`, or else at the time that `source` states, or else as early as possible.
     """
     changes = list_changes(commands)
     inputs = ChangedInputs(run_directory)
     run_config = build_changed_input(inputs, changes)
     scenario, plan = rebuild_scenario(run_config), run_config.plan
     # A node has promised to send nothing before its admission time, unless an old event causes it.
-    admission_delay = bound_admission_delay(speed, len(plan.nodes))
-    first_time = reached_time + admission_delay + 1
+    first_time = reached_time + PAUSE_ADMISSION_TIME + 1
     if first_time >= plan.end:
         raise InputError(f"the plan ends too soon, at {describe_plan_time(plan, plan.end)}")
     with open_change_file(source) as file:
@@ -153,5 +150,5 @@ def build_apply_command(
     if limit < reached_time:
         raise InputError(_describe_early_effect(run_config, limit, reached_time))
     inputs.save_input([*changes, text], lambda: changed_config)
-    load_limit = min(limit, time - admission_delay - 1)
+    load_limit = min(limit, time - PAUSE_ADMISSION_TIME - 1)
     return Command("apply", time, change=text, load_limit=load_limit), warnings

@@ -132,8 +132,3 @@ class Pacer:
         due_time = self.pace.compute_elapsed_time(min(event_time, self._refresh_time))
         due_time = min(due_time, self._elapsed_time + self._wall_period)
         return max(0, due_time + self.origin - time.monotonic_ns()) / 1e9
-
-
-def bound_admission_delay(speed: float, node_count: int) -> int:
-    """Return the plan time by which an admission time can exceed the clock."""
-    return int(compute_admission_lead(node_count) * speed) + PAUSE_ADMISSION_TIME

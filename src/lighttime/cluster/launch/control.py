@@ -20,7 +20,7 @@ from lighttime.cluster.launch.command_registers import (
     VoterRegister,
 )
 from lighttime.cluster.launch.run_options import MAX_SPEED, MIN_SPEED, parse_speed
-from lighttime.cluster.local.command_log import HOLD_LEAD_TIME
+from lighttime.cluster.local.command_log import compute_command_lead
 from lighttime.cluster.manifest import Manifest, open_run, read_manifest
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
@@ -31,12 +31,12 @@ from lighttime.scenario.pace import Pace
 RETRY_TIMEOUT_S: Final = 20.0  # for a clock that is starting, and for competing proposers
 MAX_TOTAL_CHANGE_SIZE: Final = 4_000_000  # bytes; every vote carries all changes
 _MAX_BACKOFF_S: Final = 0.3
-# A change is prepared for the time that the clock reaches after its build and this wall time.
-_MIN_CHANGE_MARGIN: Final = 2 * HOLD_LEAD_TIME
+# A change is prepared for the time of a command that follows its build and this wall time.
+_MIN_CHANGE_MARGIN: Final = SECOND // 2
 _MIN_ATTEMPT_COUNT: Final = 3  # even if each prepares a change for longer than the timeout
 
-# Takes the log, its clock and the current elapsed time, and raises InputError to refuse. It runs
-# before any clock is held, so it may be slow.
+# Takes the log, its clock and the elapsed time of an immediate command, and raises InputError to
+# refuse. It runs before any clock is held, so it may be slow.
 _CommandPreparer = Callable[[tuple[Command, ...], Pace, int], Command]
 
 
@@ -69,6 +69,7 @@ class _Submission:
     ) -> None:
         self._register, self._prepare_command = register, prepare_command
         self._speed, self._plan_end = _check_manifest(manifest), manifest.plan_end
+        self._lead_time = compute_command_lead(len(manifest.layout.node_names))
         self._id = secrets.token_hex(8)
         self._unix_time = time.time()
         self._undecided_version: object = None  # of the log on which the voters may yet choose it
@@ -88,7 +89,7 @@ class _Submission:
             if command := self._find_command(commands):
                 self._register.record_log(commands)
                 delay = min(
-                    HOLD_LEAD_TIME, self._origin + command.elapsed_time - time.monotonic_ns()
+                    self._lead_time, self._origin + command.elapsed_time - time.monotonic_ns()
                 )
                 time.sleep(max(0, delay) / SECOND)
                 return command
@@ -125,9 +126,10 @@ class _Submission:
     def _propose_command(self, reading: LogReading, elapsed_time: int) -> tuple[Command, ...]:
         pace = Pace(self._speed, reading.commands)
         min_time = pace.segments[-1].elapsed_time
-        if pace.compute_plan_time(max(min_time, elapsed_time + HOLD_LEAD_TIME)) >= self._plan_end:
+        earliest_time = max(min_time, elapsed_time + self._lead_time)
+        if pace.compute_plan_time(earliest_time) >= self._plan_end:
             raise InputError("the plan ends before the command could take effect")
-        prepared = self._prepare_command(reading.commands, pace, max(min_time, elapsed_time))
+        prepared = self._prepare_command(reading.commands, pace, earliest_time)
 
         def build_command(hold_time: int) -> Command | None:
             hold_time = max(min_time, hold_time)
@@ -220,9 +222,8 @@ def change_run(
         has_hosts = bool(read_manifest(directory).layout.hosts)
         build_time = live_changes.estimate_build_time(directory, commands, has_hosts)
         reached_time = pace.compute_plan_time(elapsed_time + margin + build_time)
-        speed = max(segment.speed for segment in pace.segments)
         command, warnings[:] = live_changes.build_apply_command(
-            directory, commands, changes, reached_time, speed, at
+            directory, commands, changes, reached_time, at
         )
         if sum(len(item.change.encode()) for item in (*commands, command)) > MAX_TOTAL_CHANGE_SIZE:
             raise InputError(

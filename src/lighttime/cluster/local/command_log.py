@@ -29,6 +29,11 @@ from lighttime.scenario.commands import (
 HOLD_LEAD_TIME: Final = 500 * MILLISECOND
 
 
+def compute_command_lead(node_count: int) -> int:
+    """Return the usual wall nanoseconds from a hold to the time of its command."""
+    return max(HOLD_LEAD_TIME, compute_admission_lead(node_count))
+
+
 def read_elapsed_time(state: HostState) -> int | None:
     """Return None unless the clock runs in nodes that read the command log."""
     with contextlib.suppress(FileNotFoundError):
