@@ -14,6 +14,7 @@ from lighttime.emulator.context import (
     STATUS_PHASE,
     STATUS_WALL_ORIGIN,
 )
+from lighttime.emulator.pacing import compute_admission_lead
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.commands import (
@@ -26,6 +27,11 @@ from lighttime.scenario.commands import (
 
 # A hold is this far ahead of the clock, so that a command is usually chosen before any node waits.
 HOLD_LEAD_TIME: Final = 500 * MILLISECOND
+
+
+def compute_command_lead(node_count: int) -> int:
+    """Return the usual wall nanoseconds from a hold to the time of its command."""
+    return max(HOLD_LEAD_TIME, compute_admission_lead(node_count))
 
 
 def read_elapsed_time(state: HostState) -> int | None:
@@ -50,6 +56,7 @@ class CommandPublisher:
     def __init__(self, state: HostState) -> None:
         self._state = state
         self._announced_log: CommandLog | None = None
+        self._intended_log: CommandLog | None = None  # outlasts a failed write and a restore
 
     def publish_commands(self, commands: tuple[Command, ...]) -> None:
         """Make `commands` the host's durable log, and end any hold."""
@@ -58,18 +65,21 @@ class CommandPublisher:
     def hold_clock(self, commands: tuple[Command, ...]) -> int | None:
         """Make `commands` the host's durable log, and limit its clock until `publish_commands`.
 
-        Return the elapsed time that no node of the host has passed or will pass, or None if the
-        host has no clock or is stopping.
+        Return the elapsed time that no node of the host has passed or will pass, even with its
+        admission time, or None if the host has no clock or is stopping.
         """
         previous, elapsed_time = _read_intact_log(self._state), read_elapsed_time(self._state)
         hold_time = 0 if elapsed_time is None else elapsed_time + HOLD_LEAD_TIME
-        if previous and previous.hold_time is not None and previous.commands == commands:
-            hold_time = min(hold_time, previous.hold_time)
+        for log in (previous, self._intended_log):
+            if log and log.hold_time is not None and log.commands == commands:
+                hold_time = min(hold_time, log.hold_time)
         self._write_log(previous, CommandLog(commands, hold_time))
         elapsed_time = read_elapsed_time(self._state)  # of any node that has not seen the hold
-        if elapsed_time is None or self._state.stop_path.exists():
+        assignment = self._state.read_assignment()
+        if elapsed_time is None or assignment is None or self._state.stop_path.exists():
             return None
-        return max(hold_time, elapsed_time)
+        admission_lead = compute_admission_lead(len(assignment.layout.node_names))
+        return max(hold_time, elapsed_time + admission_lead)
 
     def end_abandoned_hold(self) -> None:
         """On one machine, complete the work of a `control` process that was killed."""
@@ -81,7 +91,7 @@ class CommandPublisher:
                     self.publish_commands(read_commands(self._state.directory))
 
     def _write_log(self, previous: CommandLog | None, log: CommandLog) -> None:
-        path = self._state.directory / COMMAND_LOG_PATH
+        path, self._intended_log = self._state.directory / COMMAND_LOG_PATH, log
         if log != previous:
             self._announced_log = None
             write_record(path, log)
