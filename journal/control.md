@@ -42,6 +42,18 @@ The price is that a command is refused while a host with nodes does not answer. 
 A wrong guess: taking the admission period from the last known speed. Half a second before a change from 3,600x to 1x, nodes would
 refresh their promise every 6 µs.
 
+## What an independent fault test found
+
+It stopped or killed `control` after any subset of the `Prepare`, `Accept` or `Learn` requests, injected host faults meanwhile, and compared
+the nodes' plan times in shared memory with a clock that it computed from the final log.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| After a restore in place, nodes ran 450 s and 2,389 s past a pause. | The hold time was only in `commands.json`, so the daemon took a later one. A node that restarted before the daemon had rewritten the file read the old log. | Processes read a copy in the runtime directory. A restarted daemon publishes nothing until it is up to date. Keeping the hold in the daemon's memory fixed only the first case. |
+| After 100,000x and then 1x, a change took effect 4,000 s late. Above 500 nodes, by the code, a lower speed also delayed client bundles. | An admission time could exceed the time of a command, so a change allowed for the highest speed of the run. | A hold returns a time that no admission time exceeds: 1 s ahead at 1,000 nodes. A bound per segment would have kept the 4,000 s for as long. |
+| With one of two hosts down, a killed `control` held the clock until the next command. | The majority needed the run directory, in which daemons do not write. | The launcher ends holds too. |
+| On one machine, a `control` that was killed while it withdrew its command left the hold. | The file had its former content, which the supervisor had already announced. | The supervisor compares the file's ctime. |
+
 ## Measurements
 
 `stress`, 1,000 nodes at 60x, compiled, on 32 cores with a load of 50 to 80 from other work. One run:

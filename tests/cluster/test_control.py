@@ -7,6 +7,7 @@ import pytest
 
 import lighttime
 from lighttime.client import Client
+from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S
 from lighttime.cluster.local.command_log import CommandPublisher, read_elapsed_time
@@ -14,7 +15,12 @@ from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.emulator import pacing
 from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.plan.errors import InputError
-from lighttime.scenario.commands import read_command_log, read_commands
+from lighttime.scenario.commands import (
+    COMMAND_LOG_PATH,
+    CommandLog,
+    read_command_log,
+    read_commands,
+)
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.cluster import (
@@ -141,6 +147,17 @@ def test_the_hold_of_a_killed_command_ends(run):
         assert max(node.plan_time_s for node in run.get_status().nodes) <= plan_time_s
     wait_for_status(run.directory, "running", lambda s: s.plan_time_s > plan_time_s + 50)
     assert read_commands(run.directory) == ()
+
+
+def test_the_hold_of_a_command_that_is_killed_during_its_withdrawal_ends(run):
+    (host,) = find_local_hosts(run.directory)
+    commands = (lighttime.set_run_speed(run.directory, 100),)
+    time.sleep(1)  # the supervisor has seen that command
+    with hold_file_lock(host.state.command_lock_path):
+        plan_time_s = CommandPublisher(host.state).hold_clock(commands) * 100 / SECOND
+        wait_for_status(run.directory, "running", lambda s: s.plan_time_s > plan_time_s - 5)
+        write_record(run.directory / COMMAND_LOG_PATH, CommandLog(commands))
+    wait_for_status(run.directory, "running", lambda s: s.plan_time_s > plan_time_s + 50)
 
 
 def test_an_earlier_speed_does_not_delay_a_change(tmp_path):

@@ -1,6 +1,7 @@
 """`lighttime control` on loopback daemons, with lost hosts and proposers."""
 
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,6 +13,7 @@ from lighttime.cluster.launch import control
 from lighttime.cluster.launch.status import get_run_status
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.manifest import read_manifest
+from lighttime.emulator.context import PHASE_RUNNING
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.commands import (
@@ -22,6 +24,8 @@ from lighttime.scenario.commands import (
 )
 from tests.support.cluster import (
     find_local_hosts,
+    get_node_pids,
+    kill_process,
     read_summary,
     start_cluster,
     wait_for_status,
@@ -157,6 +161,33 @@ def test_a_restore_of_the_command_log_does_not_extend_a_hold(testbed, monkeypatc
     monkeypatch.setattr(Voters, "_send_requests", restore_before_accept)
     wait_for_pause(directory, lighttime.pause_run(directory))
     assert hold_times[0] == hold_times[1]
+    cluster.check_bundles()
+
+
+def test_a_node_that_restarts_after_a_restore_of_the_command_log_stays_paused(testbed):
+    cluster = Cluster(testbed)
+    cluster.start_run("ab")
+    directory, daemon = cluster.run_directory, cluster.daemons["a"]
+    (host,) = find_local_hosts(daemon.directory)
+    pause = lighttime.pause_run(directory)
+    pids = set(get_node_pids(wait_for_pause(directory, pause)).values())
+
+    daemon.command.process.send_signal(signal.SIGSTOP)  # it would rewrite the log within 0.2 s
+    try:
+        (host.state.directory / COMMAND_LOG_PATH).unlink()
+        for pid in pids:
+            kill_process(pid)
+        wait_until(
+            lambda: all(
+                node.phase == PHASE_RUNNING and node.pid not in pids
+                for node in host.get_status().nodes
+            ),
+            "the nodes have restarted",
+        )
+        time.sleep(1)
+    finally:
+        daemon.command.process.send_signal(signal.SIGCONT)
+    wait_for_pause(directory, pause)
     cluster.check_bundles()
 
 

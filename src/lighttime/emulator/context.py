@@ -69,7 +69,8 @@ class NodeContext:
     node: int
     table: SyncTable
     routes: list[int]  # by node: itself if it runs on this host, else `table.coordinator`
-    # Private to the user, short enough for socket paths, and empty when the host's nodes start.
+    # Private to the user, short enough for socket paths, and new when the host's nodes start. It
+    # has the command log.
     runtime_directory: Path
     capture_directory: Path
     store_directory: Path
@@ -80,7 +81,7 @@ class NodeContext:
     run_id: str = ""
     epoch: int = 0
     has_left_fast_forward: bool = False  # any paced run: its clock has started, or may at any time
-    host_directory: Path = Path(os.devnull)  # has the command log; the default has none
+    host_directory: Path = Path(os.devnull)  # has the changed inputs; the default has none
 
 
 @dataclass(frozen=True)
@@ -98,3 +99,4 @@ class CoordinatorContext:
     writes_checkpoints: bool = False
     reached_time: int = 0  # by all nodes of the host before a rollback
     host_directory: Path = Path(os.devnull)  # as in `NodeContext`
+    runtime_directory: Path = Path(os.devnull)  # has the command log; the default has none

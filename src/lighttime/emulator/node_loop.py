@@ -41,7 +41,7 @@ class NodeLoop:
         self.after_events: Callable[[], None] | None = None
         self.before_close: Callable[[], None] | None = None  # at the closing time
         self._context = context
-        self._commands = CommandReader(context.host_directory, context.status)
+        self._commands = CommandReader(context.runtime_directory, context.status)
         self._sync = sync
         self._status = status
         self._plan_end: int = run_config.plan.end

@@ -1,8 +1,13 @@
-"""Writes a host's command log, and tells its nodes. journal/control.md has the design."""
+"""Writes a host's command log, and tells its nodes. journal/control.md has the design.
+
+The processes read a copy in the runtime directory, which a restore of the disk does not change.
+"""
 
 import contextlib
+import os
 import signal
 import time
+from pathlib import Path
 from typing import Final
 
 from lighttime.cluster.durable_files import write_record
@@ -43,9 +48,23 @@ def read_elapsed_time(state: HostState) -> int | None:
     return None
 
 
-def _read_intact_log(state: HostState) -> CommandLog | None:
+def create_runtime_log(state: HostState) -> None:
+    """Copy the log to the runtime directory, unless a publisher has.
+
+    The release marker must exist, so that a publisher replaces the copy after any later write.
+    """
+    path = state.runtime_directory / COMMAND_LOG_PATH
+    path.parent.mkdir(exist_ok=True)
+    with contextlib.suppress(FileNotFoundError, FileExistsError):
+        temporary_path = path.with_suffix(".initial")
+        temporary_path.unlink(missing_ok=True)
+        temporary_path.write_bytes((state.directory / COMMAND_LOG_PATH).read_bytes())
+        os.link(temporary_path, path)
+
+
+def _read_intact_log(directory: Path) -> CommandLog | None:
     try:
-        return read_command_log(state.directory)
+        return read_command_log(directory)
     except InputError:
         return None
 
@@ -56,11 +75,11 @@ class CommandPublisher:
     def __init__(self, state: HostState) -> None:
         self._state = state
         self._announced_log: CommandLog | None = None
-        self._intended_log: CommandLog | None = None  # outlasts a failed write and a restore
+        self._change_time = 0  # the log file's ctime after the last `end_abandoned_hold`
 
     def publish_commands(self, commands: tuple[Command, ...]) -> None:
         """Make `commands` the host's durable log, and end any hold."""
-        self._write_log(_read_intact_log(self._state), CommandLog(commands))
+        self._write_log(_read_intact_log(self._state.directory), CommandLog(commands))
 
     def hold_clock(self, commands: tuple[Command, ...]) -> int | None:
         """Make `commands` the host's durable log, and limit its clock until `publish_commands`.
@@ -68,9 +87,10 @@ class CommandPublisher:
         Return the elapsed time that no node of the host has passed or will pass, even with its
         admission time, or None if the host has no clock or is stopping.
         """
-        previous, elapsed_time = _read_intact_log(self._state), read_elapsed_time(self._state)
+        previous = _read_intact_log(self._state.directory)
+        elapsed_time = read_elapsed_time(self._state)
         hold_time = 0 if elapsed_time is None else elapsed_time + HOLD_LEAD_TIME
-        for log in (previous, self._intended_log):
+        for log in (previous, _read_intact_log(self._state.runtime_directory)):
             if log and log.hold_time is not None and log.commands == commands:
                 hold_time = min(hold_time, log.hold_time)
         self._write_log(previous, CommandLog(commands, hold_time))
@@ -84,29 +104,36 @@ class CommandPublisher:
     def end_abandoned_hold(self) -> None:
         """On one machine, complete the work of a `control` process that was killed."""
         lock = ProcessLock(self._state.command_lock_path)
-        with contextlib.suppress(OSError, InputError):  # the nodes report a damaged log
-            log = read_command_log(self._state.directory)
-            if log != self._announced_log and lock.path.exists() and lock.acquire():
+        path = self._state.directory / COMMAND_LOG_PATH
+        with contextlib.suppress(OSError, InputError):  # the next command reports a damaged log
+            # A withdrawn command restores the content, so the content does not reveal it.
+            change_time = path.stat().st_ctime_ns
+            if change_time != self._change_time and lock.path.exists() and lock.acquire():
                 with contextlib.closing(lock):
+                    self._announced_log = None
                     self.publish_commands(read_commands(self._state.directory))
+                    self._change_time = path.stat().st_ctime_ns
 
     def _write_log(self, previous: CommandLog | None, log: CommandLog) -> None:
-        path, self._intended_log = self._state.directory / COMMAND_LOG_PATH, log
+        path = self._state.directory / COMMAND_LOG_PATH
         if log != previous:
             self._announced_log = None
             write_record(path, log)
         if log != self._announced_log and path.exists():
             is_only_hold = log.hold_time is not None and previous == CommandLog(log.commands)
-            self._notify_processes(wakes_nodes=not is_only_hold)
+            self._notify_processes(log, wakes_nodes=not is_only_hold)
         self._announced_log = log
 
-    def _notify_processes(self, *, wakes_nodes: bool) -> None:
-        """A process that starts later reads the log anyway."""
+    def _notify_processes(self, log: CommandLog, *, wakes_nodes: bool) -> None:
+        """A supervisor that starts later copies the log anyway."""
         state = self._state
         assignment = state.read_assignment()
         if assignment is None or not state.get_release_path().exists():
             return
         with contextlib.suppress(FileNotFoundError):
+            path = state.runtime_directory / COMMAND_LOG_PATH
+            if not path.exists() or _read_intact_log(state.runtime_directory) != log:
+                write_record(path, log, sync=False)
             table, nodes = StatusTable(state.table_path), assignment.get_nodes()
             coordinator = len(assignment.layout.node_names) + 1
             version = time.monotonic_ns()
@@ -120,6 +147,6 @@ class CommandPublisher:
 def record_commands(state: HostState, commands: tuple[Command, ...]) -> None:
     """Copy the voters' `commands` to a launcher's directory, unless that has later ones."""
     with hold_file_lock(state.command_lock_path):
-        previous = _read_intact_log(state)
+        previous = _read_intact_log(state.directory)
         if previous is None or previous.commands[: len(commands)] != commands:
             write_record(state.directory / COMMAND_LOG_PATH, CommandLog(commands))

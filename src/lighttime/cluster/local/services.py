@@ -164,6 +164,7 @@ class HostServices:
             writes_checkpoints=self._checkpoints.codec is not None,
             reached_time=min(status.plan_time for status in statuses),
             host_directory=self._state.directory,
+            runtime_directory=self._state.runtime_directory,
         )
         retain_freed_memory()
         Coordinator(context).schedule_nodes()

@@ -25,7 +25,7 @@ import msgspec
 
 from lighttime.cluster.errors import DiskFullTimeoutError, RunError
 from lighttime.cluster.host import find_latest_pace
-from lighttime.cluster.local.command_log import CommandPublisher
+from lighttime.cluster.local.command_log import CommandPublisher, create_runtime_log
 from lighttime.cluster.local.host_state import (
     STATUS_ERROR_COUNT,
     STATUS_EXIT_CAUSE,
@@ -153,6 +153,7 @@ class Supervisor:
             for status in state.read_statuses(self._node_indexes):  # with those of the snapshot
                 self._table.get_row(status.node)[STATUS_START_COUNT] = status.start_count
             release_path.touch()
+        create_runtime_log(state)
         if self._layout.mirror_hosts:
             state.create_version_directory()
         self._exits = ExitRecorder()

@@ -66,6 +66,8 @@ class VotingHost(LocalHost):
         """Give the voter's commands and hold to the nodes. The caller holds `_voter_lock`."""
         if self._voter_state is None or not self._voter_state.record.layout.has_voters():
             return None
+        if not (self._is_trusted or self._confirmed_record):  # its nodes may have a later log
+            return None
         commands = self._voter_state.record.list_commands()
         if self._voter_state.is_held:
             return self._publisher.hold_clock(commands)
