@@ -137,8 +137,12 @@ def test_the_launcher_ends_a_hold_if_the_majority_needs_the_run_directory(testbe
     abandon_pause(directory, monkeypatch, Accept)
     hold_time = read_host_log(cluster.daemons["a"]).hold_time
     assert hold_time
-    wait_for_status(directory, "running", lambda s: s.plan_time_s > hold_time / SECOND + 1)
+    wait_until(
+        lambda: get_run_status(directory).plan_time_s > hold_time / SECOND + 1,
+        "the nodes have passed the hold",
+    )
     assert read_host_log(cluster.daemons["a"]) == CommandLog()
+    cluster.start_daemons("b")
     cluster.check_bundles()
 
 
