@@ -29,7 +29,7 @@ MAX_LOAD_PERIOD: Final = 10 * MINUTE
 
 def load_start_config(context: NodeContext) -> RunConfig:
     """Return the input with which a node recovers from its store."""
-    changes = list_changes(read_commands(context.host_directory))
+    changes = list_changes(read_commands(context.runtime_directory))
     return ChangedInputs(context.host_directory, context.run_config).load_input(changes)
 
 
@@ -103,7 +103,7 @@ class HostChangeFollower:
 
     def __init__(self, context: CoordinatorContext, is_local: NDArray[np.bool_]) -> None:
         self._inputs = ChangedInputs(context.host_directory, context.run_config)
-        self._commands = CommandReader(context.host_directory, context.status)
+        self._commands = CommandReader(context.runtime_directory, context.status)
         self._is_local = is_local
         self._executor = ThreadPoolExecutor(1)
         self._future: Future[ChangedGraphs] | None = None

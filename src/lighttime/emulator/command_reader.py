@@ -7,7 +7,7 @@ from lighttime.scenario.commands import CommandLog, read_command_log
 
 
 class CommandReader:
-    """`status` is the process's row of the status table, and `directory` has the host's log."""
+    """`status` is the process's row of the status table, and `directory` has the log."""
 
     def __init__(self, directory: Path, status: memoryview) -> None:
         self._directory = directory
