@@ -41,7 +41,7 @@ with contacts and crashes alone. The final `find_load_limit` on the two complete
 | Grant less far ahead in paced runs | Runs without commands would wake more often. |
 | Revoke | Chosen. A node cuts its safe time to the load limit until its coordinator has the new graph, and then once more. |
 
-Reported bounds cannot be revoked, but in a paced run none exceeds the admission time, so the change is at least two admission periods ahead. A
+Reported bounds cannot be revoked, but in a paced run none exceeds the admission time, so the change follows the hold, which no admission time exceeds. A
 host that is still building caps its nodes' bounds at the change, and withdraws the later bounds that it derived for other hosts.
 
 ## Cost

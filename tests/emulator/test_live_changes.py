@@ -92,7 +92,7 @@ def test_successive_changes_have_the_digest_of_the_written_scenario(tmp_path, se
 @pytest.mark.parametrize(
     ("keys", "min_lead", "max_lead"),
     [
-        ({"settings": {"routing": {"algorithm": "sabr"}}}, 2, 4),
+        ({"settings": {"routing": {"algorithm": "sabr"}}}, 0, 2),
         (OUTAGE, 60, 70),
         ({"faults": [{"kind": "crash", "node": "b", "duration": 60}]}, 160, 170),
     ],
