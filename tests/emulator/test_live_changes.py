@@ -92,7 +92,7 @@ def test_successive_changes_have_the_digest_of_the_written_scenario(tmp_path, se
 @pytest.mark.parametrize(
     ("keys", "min_lead", "max_lead"),
     [
-        ({"settings": {"routing": {"algorithm": "sabr"}}}, 2, 4),
+        ({"settings": {"routing": {"algorithm": "sabr"}}}, 0, 2),
         (OUTAGE, 60, 70),
         ({"faults": [{"kind": "crash", "node": "b", "duration": 60}]}, 160, 170),
     ],
@@ -176,6 +176,17 @@ def test_changed_input_shares_the_unchanged_objects_of_the_base(rehearsal):
     assert changed.scripted_changes[0].source.flows[0] is base.plan.flows[0]
     assert changed.revisions[0].routing_tables is base.routing_tables
     assert [flow.name for flow in changed.plan.flows] == ["science", "science (as bulk)"]
+
+
+def test_input_after_an_outage_has_files_for_only_the_actual_contacts(rehearsal):
+    command = rehearsal.apply_change({"faults": [{"kind": "outage", "link": "a->b", "end": 3000}]})
+    inputs = ChangedInputs(rehearsal.directory)
+    base, changed = inputs.base, inputs.find_input([command.change])
+    assert changed.plan.flows is base.plan.flows
+    assert changed.plan.contacts.start is base.plan.contacts.start
+    assert changed.scripted_changes[0].source.contacts.end is base.plan.contacts.end
+    paths = (rehearsal.directory / CHANGED_INPUTS_PATH).glob("*/*_*.npy")
+    assert {path.name.partition("_")[0] for path in paths} == {"actual"}
 
 
 def test_network_of_an_export_has_the_plan_and_forecast_after_all_changes(rehearsal):

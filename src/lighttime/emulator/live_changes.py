@@ -8,7 +8,7 @@ from typing import Any, Final
 from msgspec import structs
 
 from lighttime.emulator.divergence import find_load_limit
-from lighttime.emulator.pacing import bound_admission_delay
+from lighttime.emulator.pacing import PAUSE_ADMISSION_TIME
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_size, format_duration
@@ -29,10 +29,26 @@ from lighttime.scenario.rehearsal import (
 )
 from lighttime.scenario.resolve import resolve_contacts, resolve_crashes
 from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.run_config_files import load_run_config
 from lighttime.scenario.timeline import Timeline
 
 MAX_CHANGE_SIZE: Final = 1_000_000  # bytes of `Command.change`, which the voters store
 _MAX_PROBE_COUNT: Final = 8
+# Wall nanoseconds, measured for faults on `stress`. A change that needs the planner takes longer.
+_BUILD_TIME_PER_FLOW: Final = 200_000
+_BUILD_TIME_PER_CONTACT: Final = 500  # for the probe, for the change, and for each earlier change
+_BUILDER_START_TIME: Final = 3 * SECOND // 2  # the imports of `ChangedInputs.run_builder`
+
+
+def estimate_build_time(run_directory: Path, commands: Sequence[Command], has_hosts: bool) -> int:
+    """Return the wall nanoseconds until all hosts have the input of a change after `commands`.
+
+    With `has_hosts`, each host builds that input again once it has the command.
+    """
+    plan = load_run_config(run_directory / "input", is_verified=True).plan
+    contact_count = len(plan.contacts.start) * (2 + len(list_changes(commands)))
+    build_time = len(plan.flows) * _BUILD_TIME_PER_FLOW + contact_count * _BUILD_TIME_PER_CONTACT
+    return 2 * build_time + _BUILDER_START_TIME if has_hosts else build_time
 
 
 def _probe_load_limit(run_config: RunConfig, scenario: Scenario, change: Change) -> int:
@@ -100,22 +116,19 @@ def build_apply_command(
     commands: Sequence[Command],
     source: Path | str | Mapping[str, Any],
     reached_time: int,
-    speed: float,
     at: object = None,
 ) -> tuple[Command, list[str]]:
     """Return the command for the change in `source`, and its warnings, or raise `InputError`.
 
-    The clock may reach the plan time `reached_time` before the nodes read the command, at no more
-    than `speed`. The change takes effect at `at`, or else at the time that `source` states, or else
-    as early as possible.
+    The hosts hold their clocks at no more than the plan time `reached_time`. The change takes
+    effect at `at`, or else at the time that `source` states, or else as early as possible.
     """
     changes = list_changes(commands)
     inputs = ChangedInputs(run_directory)
     run_config = build_changed_input(inputs, changes)
     scenario, plan = rebuild_scenario(run_config), run_config.plan
     # A node has promised to send nothing before its admission time, unless an old event causes it.
-    admission_delay = bound_admission_delay(speed, len(plan.nodes))
-    first_time = reached_time + admission_delay + 1
+    first_time = reached_time + PAUSE_ADMISSION_TIME + 1
     if first_time >= plan.end:
         raise InputError(f"the plan ends too soon, at {describe_plan_time(plan, plan.end)}")
     with open_change_file(source) as file:
@@ -137,5 +150,5 @@ def build_apply_command(
     if limit < reached_time:
         raise InputError(_describe_early_effect(run_config, limit, reached_time))
     inputs.save_input([*changes, text], lambda: changed_config)
-    load_limit = min(limit, time - admission_delay - 1)
+    load_limit = min(limit, time - PAUSE_ADMISSION_TIME - 1)
     return Command("apply", time, change=text, load_limit=load_limit), warnings
