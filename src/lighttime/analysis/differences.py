@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_hexdigest
 
+from lighttime.analysis.change_text import describe_change
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.text_table import NO_VALUE
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND, UNLIMITED
@@ -173,6 +174,12 @@ def _list_inputs(run: FinishedRun) -> Iterator[_Value]:
         for item in run_config.revisions[1:]
     ]
     yield _Value("plan updates", "", ", ".join(updates) or "none", _hash_updates(run))
+    for branch in run_config.list_branches():
+        if time := branch.source.time:
+            change = msgspec.structs.replace(branch.source.change, description="")
+            checksum = xxh3_64_hexdigest(repr(change).encode())
+            text = describe_change(plan, change)
+            yield _Value("change at *", run.format_time(time), text, checksum)
     checksum = xxh3_64_hexdigest(repr(plan.policies).encode())
     yield _Value("link policies", "", str(len(plan.policies)), checksum)
     downtimes: dict[int, list[tuple[int, int]]] = {}

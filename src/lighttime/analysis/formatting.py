@@ -1,6 +1,7 @@
 """Display formats that reports, explanations and comparisons share."""
 
 from collections.abc import Iterable
+from itertools import groupby
 
 from lighttime.analysis.text_table import NO_VALUE
 from lighttime.plan.constants import SECOND
@@ -51,3 +52,8 @@ def format_percent(part: float, total: float) -> str:
     if 100 < percent < 100.1:
         return ">100%"
     return ">99.9%" if 99.9 < percent < 100 else f"{percent:.1f}%"
+
+
+def join_successive_names(names: Iterable[str]) -> str:
+    """Return "a, then b" for the values that a setting takes in turn."""
+    return ", then ".join(name for name, _ in groupby(names))

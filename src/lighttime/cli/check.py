@@ -68,6 +68,7 @@ def check_command(
     from lighttime.scenario.loader import inspect_scenario
     from lighttime.scenario.resolve import build_run_config, resolve_plan
     from lighttime.scenario.traffic_limit import check_traffic_limit, may_exceed_traffic_limit
+    from lighttime.scenario.traffic_selection import select_scenario_traffic
     from lighttime.solvers.small_stores import list_small_store_warnings
 
     traffic_end = None if duration is None else parse_duration(duration)
@@ -78,7 +79,7 @@ def check_command(
         settings = load_settings(settings_path, assignments or (), base=settings, plan=plan)
     except InputError as error:
         problems += error.problems
-    plan = resolve_plan(plan, settings, traffic_end, load)
+    plan = resolve_plan(select_scenario_traffic(scenario, traffic_end, load).plan, settings)
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
     run_plan = plan

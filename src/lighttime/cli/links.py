@@ -24,6 +24,7 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.units import parse_duration
 from lighttime.scenario.formats.line_reader import parse_number
 from lighttime.scenario.resolve import resolve_plan
+    from lighttime.scenario.traffic_selection import select_scenario_traffic
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.export.model import HOST
 from lighttime.tuner.export.ports import PORTS_NAME
@@ -89,9 +90,10 @@ def links_command(
     )
     scenario, settings = load_with_settings(scenario_path, settings_path)
     traffic_end = None if duration is None else parse_duration(duration)
+    scenario = select_scenario_traffic(scenario, traffic_end)
     scenario = replace(
         scenario,
-        plan=resolve_plan(scenario.plan, Settings(), traffic_end),
+        plan=resolve_plan(scenario.plan, Settings()),
         settings=settings,
         seed=scenario.seed if seed is None else seed,
     )

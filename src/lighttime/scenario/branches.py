@@ -3,7 +3,7 @@
 journal/whatif.md has the reasons for this design.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any, Final
@@ -33,7 +33,7 @@ from lighttime.scenario.intervals import (
 )
 from lighttime.scenario.later_start import drop_superseded_revisions
 from lighttime.scenario.model import LinkFault, Scenario
-from lighttime.scenario.products import change_products, check_product_rule
+from lighttime.scenario.products import change_products, check_product_rule, is_applicable_rule
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import Crash, PlanRevision
 from lighttime.scenario.schema import CancellationTable, FaultTable
@@ -374,18 +374,28 @@ def script_branch(scenario: Scenario, keeps_seed: bool) -> Scenario:
     return replace(scenario, scripted_changes=(*scenario.scripted_changes, branch), branch=None)
 
 
-def _append_changes(scenario: Scenario, branches: Iterable[Branch]) -> Scenario:
-    for item in branches:
-        branched = _build_branch(scenario, item.change, item.time, item.past_seed)
-        scenario = script_branch(branched, item.keeps_seed)
-    return scenario
+def _append_change(scenario: Scenario, branch: Branch, change: Change) -> Scenario:
+    branched = _build_branch(scenario, change, branch.time, branch.past_seed)
+    return script_branch(branched, branch.keeps_seed)
+
+
+def _remove_inapplicable_rules(branch: Branch, plan: Plan) -> Change:
+    rules = (rule for rule in branch.change.products if is_applicable_rule(rule, plan, branch.time))
+    return structs.replace(branch.change, products=tuple(rules))
 
 
 def edit_unchanged_scenario(scenario: Scenario, edit: Callable[[Scenario], Scenario]) -> Scenario:
-    """Apply `edit` to `scenario` without its branches, and then their changes again."""
-    edited = _append_changes(edit(get_past_scenario(scenario, 0)), scenario.scripted_changes)
-    branch = scenario.branch
-    return branch_scenario(edited, branch.change, branch.past_seed) if branch else edited
+    """Apply `edit` to `scenario` without its branches, and then their changes again.
+
+    A product rule is omitted if `edit` has removed all the products that it could change.
+    """
+    edited = edit(get_past_scenario(scenario, 0))
+    for item in scenario.scripted_changes:
+        edited = _append_change(edited, item, _remove_inapplicable_rules(item, edited.plan))
+    if (branch := scenario.branch) is None:
+        return edited
+    change = _remove_inapplicable_rules(branch, edited.plan)
+    return branch_scenario(edited, change, branch.past_seed)
 
 
 def insert_scripted_change(scenario: Scenario, change: Change) -> Scenario:
@@ -400,7 +410,7 @@ def insert_scripted_change(scenario: Scenario, change: Change) -> Scenario:
     changed = script_branch(branched, keeps_seed=True)
     for item in later:
         try:
-            changed = _append_changes(changed, [item])
+            changed = _append_change(changed, item, item.change)
         except InputError as error:
             time_text = describe_plan_time(scenario.plan, item.time)
             raise InputError(f"this invalidates the change at {time_text}: {error}") from error

@@ -24,6 +24,7 @@ Kind = Literal[
     "crash",  # it does not crash at `start`
     "plan update",  # the first plan takes place
     "outdated plan",  # all nodes have the last plan from the start
+    "assignment",  # it is omitted; `target` indexes the assignments of all branches, in their order
 ]
 
 

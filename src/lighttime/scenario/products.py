@@ -94,6 +94,15 @@ def check_product_rule(rule: ProductTable, plan: Plan, time: int) -> None:
         )
 
 
+def is_applicable_rule(rule: ProductTable, plan: Plan, time: int) -> bool:
+    """Return whether `check_product_rule` accepts `rule`."""
+    try:
+        check_product_rule(rule, plan, time)
+    except InputError:
+        return False
+    return True
+
+
 def list_priority_changes(
     flows: Sequence[Flow],
     rules: Sequence[ProductTable],

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from functools import partial
+from itertools import count
 from typing import Any, Final
 
 import numpy as np
@@ -10,6 +11,7 @@ from msgspec import structs
 
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.model import ContactTable, IntArray
+from lighttime.scenario.change_types import Branch
 from lighttime.scenario.change_types import Kind as Kind
 from lighttime.scenario.change_types import Relaxation as Relaxation
 from lighttime.scenario.intervals import (
@@ -19,6 +21,7 @@ from lighttime.scenario.intervals import (
     subtract_contacts,
 )
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.run_config import PlanRevision
 from lighttime.scenario.schema import MAX_RATE
 from lighttime.scenario.usable_time import change_schedule
 
@@ -69,6 +72,24 @@ def _change_links(table: ContactTable, faster: list[int], removed: list[int]) ->
     return select_rows(table, np.flatnonzero(~np.isin(table.link, removed)))
 
 
+def _list_branch_revisions(scenario: Scenario) -> list[PlanRevision]:
+    """Return revisions that only repeat the plan, at the times of the settings and product rules.
+
+    A node adopts those of a branch only with a revision at its time.
+    """
+    times = [
+        item.time
+        for item in scenario.list_branches()
+        if item.time and (item.change.assignments or item.change.products)
+    ]
+    plan = scenario.plan
+    scheduled = plan.schedule.contacts if plan.schedule else None
+    revisions = (
+        PlanRevision(time, None, plan.contacts, scheduled=scheduled) for time in [0, *times]
+    )
+    return [*revisions] if times else []
+
+
 def _drop_updates(scenario: Scenario) -> Scenario:
     """The contacts that the updates removed take place as first planned."""
     assert scenario.actual
@@ -82,11 +103,26 @@ def _drop_updates(scenario: Scenario) -> Scenario:
     )
 
 
+def _omit_assignments(scenario: Scenario, indexes: list[int]) -> Scenario:
+    counter = count()
+
+    def change_branch(branch: Branch) -> Branch:
+        kept = tuple(item for item in branch.change.assignments if next(counter) not in indexes)
+        return structs.replace(branch, change=structs.replace(branch.change, assignments=kept))
+
+    return replace(
+        scenario,
+        scripted_changes=tuple(map(change_branch, scenario.scripted_changes)),
+        branch=scenario.branch and change_branch(scenario.branch),
+    )
+
+
 def relax_scenario(scenario: Scenario, relaxations: Sequence[Relaxation]) -> Scenario:
     """`scenario` must list its actual contacts and crashes, and have only announced outages."""
     if not relaxations:
         return scenario
     assert scenario.actual
+    scenario = _omit_assignments(scenario, _list_targets(relaxations, "assignment"))
     outages = [item for item in relaxations if item.kind == "outage"]
     unlimited = set(_list_targets(relaxations, "storage"))
     nodes = [
@@ -113,8 +149,8 @@ def relax_scenario(scenario: Scenario, relaxations: Sequence[Relaxation]) -> Sce
     )
     if Relaxation("plan update") in relaxations:
         scenario = change_schedule(scenario, _drop_updates)
-    elif Relaxation("outdated plan") in relaxations:
-        scenario = replace(scenario, revisions=[])
+    if {Relaxation("plan update"), Relaxation("outdated plan")} & set(relaxations):
+        scenario = replace(scenario, revisions=_list_branch_revisions(scenario))
     faster, removed = _list_targets(relaxations, "capacity"), _list_targets(relaxations, "link")
     if not (faster or removed):
         return scenario

@@ -19,6 +19,7 @@ from lighttime.scenario.changes import Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
+from lighttime.scenario.traffic_selection import select_scenario_traffic
 from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS, PENDING_NAME, run_confirmation
 from lighttime.tuner.export.checks import check_target_remedies, check_target_result
 from lighttime.tuner.export.restrictions import restrict_scenario
@@ -50,7 +51,8 @@ def prepare_scenario(scenario: Scenario | Path | str, duration: str | None, verb
     if not isinstance(scenario, Scenario):
         scenario = load_scenario(scenario)
     end = None if duration is None else parse_duration(str(duration))
-    plan = resolve_plan(scenario.plan, Settings(), end)
+    scenario = select_scenario_traffic(scenario, end)
+    plan = resolve_plan(scenario.plan, Settings())
     if not any(flow.count_submissions(plan.end) for flow in plan.flows):
         raise InputError(
             f"{scenario.name}: no flow submits anything, so there is nothing to {verb}"

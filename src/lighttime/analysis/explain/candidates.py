@@ -184,7 +184,8 @@ class Candidates:
         return Stage(Mode.REMOVAL, sorted(undos, key=lambda undo: -weights[undo.diagnosis]))
 
     def list_storm_timers(self) -> Stage:
-        has_storm = self._settings.timers.policy == "fixed" and bool(find_timer_storms(self._run))
+        policies = {item.timers.policy for item in self._run.run_config.list_settings()}
+        has_storm = "fixed" in policies and bool(find_timer_storms(self._run))
         undo = Undo(Diagnosis(Failure.TIMER_STORM), assignments=("timers.policy=plan",))
         return Stage(Mode.CHOICE, [undo] * has_storm)
 
@@ -200,6 +201,8 @@ class Candidates:
         return Stage(Mode.REMOVAL, [Undo(Diagnosis(Failure.STORAGE_LIMIT, node)) for node in nodes])
 
     def list_changed_settings(self) -> Stage:
+        all_settings = self._run.run_config.list_settings()
+        keys = dict.fromkeys(key for item in all_settings for key in _list_changed_settings(item))
         return Stage(
             Mode.DEFAULTS,
             [
@@ -207,7 +210,7 @@ class Candidates:
                     Diagnosis(Failure.ROUTING if key.startswith("routing.") else Failure.SETTING),
                     reset_key=key,
                 )
-                for key in _list_changed_settings(self._settings)
+                for key in keys
             ],
         )
 

@@ -11,6 +11,7 @@ from msgspec import structs
 from lighttime.analysis.explain.failure import Diagnosis, Failure
 from lighttime.plan.constants import NEVER
 from lighttime.plan.settings import Settings
+from lighttime.plan.settings_file import split_assignment
 from lighttime.replay.samples import SampleModel
 from lighttime.replay.worker import Trial, build_trial_model, list_trials
 from lighttime.scenario.changes import Change, change_settings
@@ -76,7 +77,16 @@ def _undo_setting(settings: Settings, undo: Undo) -> Settings:
     return change_settings(settings, [Change("", undo.assignments)])
 
 
-def _list_relaxations(undo: Undo) -> Iterator[Relaxation]:
+def _list_relaxations(scenario: Scenario, undo: Undo) -> Iterator[Relaxation]:
+    """The settings of `undo` hold for the whole run, so no branch of `scenario` may set them."""
+    keys = [split_assignment(text)[0] for text in undo.assignments]
+    keys += filter(None, [undo.reset_key])
+    assignments = (
+        text for branch in scenario.list_branches() for text in branch.change.assignments
+    )
+    for index, text in enumerate(assignments):
+        if any(text.startswith((f"{key}.", f"{key}=")) for key in keys):
+            yield Relaxation("assignment", index)
     item = undo.diagnosis
     if kind := _RELAXATION_KINDS.get(item.failure):
         nodes = [item.node, item.peer] if item.failure == Failure.DEADLOCK else [item.node]
@@ -95,7 +105,9 @@ def build_undo_trial(model: SampleModel, undos: Iterable[Undo]) -> Trial:
     undos = list(undos)
     setting_undos = (undo for undo in undos if undo.assignments or undo.reset_key)
     settings = reduce(_undo_setting, setting_undos, model.scenario.settings)
-    relaxations = sorted({item for undo in undos for item in _list_relaxations(undo)})
+    relaxations = sorted(
+        {item for undo in undos for item in _list_relaxations(model.scenario, undo)}
+    )
     change = Change("", relaxations=tuple(relaxations))
     return list_trials(settings, [model.own_sample], (change,), records_deliveries=True)[0]
 

@@ -21,7 +21,7 @@ from lighttime.analysis.explain.facts import (
 from lighttime.analysis.explain.failure import Diagnosis, Failure, MissedBundle
 from lighttime.analysis.explain.timers import find_timer_storms
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_percent, join_names
+from lighttime.analysis.formatting import format_percent, join_names, join_successive_names
 from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.ledger import schema
 from lighttime.plan.model import ContactTable
@@ -126,7 +126,8 @@ def _format_title(run: FinishedRun, undos: Sequence[Undo], is_moved: bool = Fals
         case Failure.ROUTING if undo.assignments:
             return "Routing and scheduling"
         case Failure.ROUTING if undo.reset_key == "routing.algorithm":
-            return f"Routing by {run.run_config.settings.routing.algorithm}"
+            names = (item.routing.algorithm for item in run.run_config.list_settings())
+            return f"Routing by {join_successive_names(names)}"
         case Failure.ROUTING | Failure.SETTING:
             return f"The setting of {undo.reset_key}"
     return f"{failure.value} on {run.format_hop(node, peer)}"

@@ -13,7 +13,7 @@ from lighttime.analysis.explain.failure import Failure
 from lighttime.analysis.explain.impact import count_undelivered, list_flow_losses
 from lighttime.analysis.explain.remedies import describe_remedies, format_options, tabulate_remedies
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_seconds
+from lighttime.analysis.formatting import format_seconds, join_successive_names
 from lighttime.analysis.plan_deviations import list_deviations
 from lighttime.analysis.report import summary_blocks
 from lighttime.analysis.report.commands import (
@@ -173,15 +173,15 @@ def _select_airtime_links(summary: Summary) -> list[int]:
 
 
 def _format_subtitle(run: FinishedRun) -> str:
-    summary = run.summary
+    summary, all_settings = run.summary, run.run_config.list_settings()
     duration_s = summary.plan_time_s if summary.is_stopped else summary.end_time_s
     parts = [
         f"run {run.directory.resolve().name}",
         format_count(len(summary.nodes), "node"),
         format_count(len(run.plan.contacts.start), "contact"),
         f"{format_seconds(duration_s)} from {run.format_time(0)}",
-        f"{run.run_config.settings.routing.algorithm} routing",
-        f"{run.run_config.settings.timers.policy} timers",
+        f"{join_successive_names(item.routing.algorithm for item in all_settings)} routing",
+        f"{join_successive_names(item.timers.policy for item in all_settings)} timers",
         f"{summary.payload_mode} payloads",
         f"seed {summary.seed}",
     ]
@@ -270,7 +270,10 @@ def build_run_page(
         updates,
         shortened,
     ]
-    settings = Listing("Settings of this run", format_settings(run.run_config.settings))
+    first_settings, *later_settings = run.run_config.list_settings()
+    has_changed = any(item != first_settings for item in later_settings)
+    title = "Settings at the start of this run" if has_changed else "Settings of this run"
+    settings = Listing(title, format_settings(first_settings))
     return Page(
         title=summary.scenario,
         subtitle=_format_subtitle(run),
