@@ -24,7 +24,7 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.units import parse_duration
 from lighttime.scenario.formats.line_reader import parse_number
 from lighttime.scenario.resolve import resolve_plan
-    from lighttime.scenario.traffic_selection import select_scenario_traffic
+from lighttime.scenario.traffic_selection import select_scenario_traffic
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.export.model import HOST
 from lighttime.tuner.export.ports import PORTS_NAME

@@ -16,7 +16,6 @@ from lighttime.plan.overrides import get_flow_settings, get_node_settings
 from lighttime.plan.priority_changes import PriorityChange, PriorityTable
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings, validate_settings
-from lighttime.plan.submissions import scale_traffic
 from lighttime.plan.units import format_duration
 from lighttime.scenario.antenna_conflicts import remove_antenna_conflicts
 from lighttime.scenario.backlog import (
@@ -51,6 +50,7 @@ from lighttime.scenario.products import change_products, list_priority_changes
 from lighttime.scenario.revisions import find_sender_known_contacts, merge_revisions
 from lighttime.scenario.run_config import Crash, PayloadMode, PlanRevision, RunConfig
 from lighttime.scenario.traffic_limit import check_traffic_limit
+from lighttime.scenario.traffic_selection import select_plan_traffic, select_scenario_traffic
 from lighttime.scenario.usable_time import restore_schedule
 from lighttime.solvers.route_samples import limit_fragment_sizes
 from lighttime.solvers.tables import build_routing_tables
@@ -66,7 +66,6 @@ def resolve_plan(
     Its traffic is multiplied by `load`, and ends at `duration`. Neither changes its backlog.
     """
     validate_settings(settings, plan)
-    traffic_end = plan.end if duration is None else min(duration, plan.end)
     nodes = []
     for node in plan.nodes:
         storage = get_node_settings(settings, node.name).storage
@@ -76,9 +75,9 @@ def resolve_plan(
     for flow in plan.flows:
         if lifetime := get_flow_settings(settings, flow).lifetime:
             flow = flow.replace_lifetime(lifetime)
-        flows.append(flow.select_period(0, traffic_end))
+        flows.append(flow)
     plan = replace(plan, nodes=nodes, flows=flows, fragment_count_limits=(UNLIMITED,) * len(nodes))
-    return scale_traffic(plan, load)
+    return select_plan_traffic(plan, duration, load)
 
 
 def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
@@ -248,6 +247,7 @@ def build_run_config(
     if not 0 <= fast_forward < scenario.plan.end:
         plan_end = format_duration(scenario.plan.end)
         raise InputError(f"--fast-forward must be before the plan's end at {plan_end}")
+    scenario = select_scenario_traffic(scenario, duration, load)
     sources = scenario.list_branches()
     has_initial_branch = bool(sources) and not sources[0].time
     radio, actual = resolve_contacts(scenario, seed)
@@ -256,7 +256,7 @@ def build_run_config(
     if has_initial_branch:
         first_plan = replace(first_plan, flows=sources[0].flows)
     plan = replace(
-        resolve_plan(first_plan, settings, duration, load),
+        resolve_plan(first_plan, settings),
         contacts=scenario.plan.contacts,
         schedule=scenario.plan.schedule,
     )
