@@ -121,8 +121,8 @@ def relax_scenario(scenario: Scenario, relaxations: Sequence[Relaxation]) -> Sce
     """`scenario` must list its actual contacts and crashes, and have only announced outages."""
     if not relaxations:
         return scenario
-    assert scenario.actual
     scenario = _omit_assignments(scenario, _list_targets(relaxations, "assignment"))
+    assert scenario.actual
     outages = [item for item in relaxations if item.kind == "outage"]
     unlimited = set(_list_targets(relaxations, "storage"))
     nodes = [
