@@ -72,10 +72,21 @@ established. It cannot help when all nodes adopt a new plan at one plan time.
 - The tampering tests found that the audit passed a node which ignored a scripted crash, if nothing arrived during its downtime. `link.no_downtime` now fails it.
 - `tune --target` kept the branches of a scenario but dropped its revisions, and its confirming run failed the audit. It now takes the plan after all changes.
 
+## Readers of a changed scenario
+
+A scenario has its flows, settings and revisions twice: after all changes, and before each. Several readers edited or read only one copy.
+
+| Fault | Fix |
+|---|---|
+| `tune` and `sweep` cut only the final flows, so `--duration` had no effect: 78.5 MB were offered instead of 12 MB. | `select_scenario_traffic` edits the scenario without its changes, and applies them again. `run`, `check` and `links` use it too. |
+| A rule whose products `--duration` or `--load` had removed made `export`, earlier changes and sweeps fail. | Such a rule is omitted when the changes are applied again. Accepting it in files would have lost the check for misspelled names. |
+| A cut list kept its mean size and interval, unlike the written files, so the planner could differ. | They are computed again if rows were removed. |
+| The replay that tests an outdated plan or a plan update had no revisions, so its nodes also ignored the changes' settings and products. | It has a revision that repeats the plan at each such change. |
+| A setting of a change was never a candidate cause, and overrode the replay that reset it. | The candidates are the settings of all stages, and the replay omits the assignment. |
+| `check` replayed the first settings throughout, and reported 40 MB where the run delivered 18.4 MB. `compare` and the report's subtitle omitted the later settings. | They have the changes. |
+
 ## Limits
 
 - A new link shifts the link indexes of the ledger, and is refused.
-- `--duration` cuts a listed flow without recomputing its mean size and interval, and the written files do. The planner can then differ. `export` compares the
-  two inputs and warns; it did for 3 of the 260 networks, and one of those had another digest.
-- If `--duration` cuts all products of a `drop` rule in the scenario's own branch, that rule is invalid for the run, and `export` fails, as do changes before the branch (2 of the 260).
+- A listed flow without rows is not written. If `--duration` empties one that precedes another flow, the streams shift, and `export` warns that the digest differs.
 - The read-ahead of a link includes twice the range of its hop's delays over the whole plan. On a plan of months that is most of the lead.

@@ -1,9 +1,11 @@
 """Scenarios and runs with changes, under `--duration` and `--load`, and in the analyses."""
 
+import re
 from dataclasses import replace
 
 import pytest
 
+from lighttime import save_scenario
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.analysis.differences import list_differences
 from lighttime.analysis.explain.counterfactuals import Undo, build_counterfactual
@@ -11,12 +13,14 @@ from lighttime.analysis.explain.failure import Diagnosis, Failure
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
+from lighttime.plan.units import describe_size
 from lighttime.replay.rehearsal_files import write_rehearsal
 from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.in_memory import apply_changes, build_scenario
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.tuning import prepare_scenario
+from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
 from tests.support.rehearsals import Rehearsal
 
@@ -108,3 +112,19 @@ def test_comparison_lists_the_later_settings(storm_run, tmp_path):
     families = {item.pattern: item.values for item in list_differences([run, storm_run])}
     ((_, text),) = families["change at *"].values()
     assert "set timers.policy=fixed" in text
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {"settings": ["ltp.max_sessions=1", "ltp.block_size=10kB"]},
+        {"products": [{"name": "image1*", "drop": True}, {"name": "image3", "priority": "bulk"}]},
+    ],
+)
+def test_replay_of_check_has_the_later_settings_and_products(tmp_path, capsys, keys):
+    scenario = apply_changes(make_mars_scenario(), 2000, **keys)
+    save_scenario(scenario, tmp_path)
+    summary = compute_summary(scenario)
+    assert summary.bytes.delivered < compute_summary(make_mars_scenario()).bytes.delivered
+    _, output = capture_command(capsys, "check", tmp_path)
+    assert re.search(f"Replay: +{describe_size(summary.bytes.delivered)} ", output), output

@@ -51,6 +51,12 @@ def write_backlog(run: FinishedRun, time_text: str, path: Path) -> None:
             "of scenario.toml, and name this file as `backlog` under [files]."
             + ("" if plan.has_epoch else " If the run had a `start`, add the two.")
         )
+        if run.run_config.scripted_changes:
+            typer.echo(
+                "warning: that continuation lacks the run's changes; `lighttime whatif` with this "
+                "run and --at keeps them",
+                err=True,
+            )
     if omitted_report_count:
         typer.echo(
             f"warning: the file omits {format_count(omitted_report_count, 'expiry report')} for "

@@ -79,7 +79,10 @@ def check_command(
         settings = load_settings(settings_path, assignments or (), base=settings, plan=plan)
     except InputError as error:
         problems += error.problems
-    plan = resolve_plan(select_scenario_traffic(scenario, traffic_end, load).plan, settings)
+    selected = select_scenario_traffic(scenario, traffic_end, load)
+    plan = first_plan = resolve_plan(selected.plan, settings)
+    if branches := [item for item in selected.list_branches() if item.time]:
+        first_plan = resolve_plan(replace(selected.plan, flows=branches[0].flows), settings)
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
     run_plan = plan
@@ -93,7 +96,9 @@ def check_command(
     with track_stage("checking the routes and the capacity"), ThreadPoolExecutor(1) as executor:
         capacity = None if problems else executor.submit(assess_scenario, scenario, plan, settings)
         revisions, seed = scenario.revisions, scenario.seed
-        delivery = None if problems else measure_delivery(plan, settings, revisions, seed)
+        delivery = (
+            None if problems else measure_delivery(first_plan, settings, revisions, seed, branches)
+        )
         offered_size = sum(flow.count_bytes(plan.end) for flow in plan.flows)
         is_delivered = delivery is not None and delivery.size == offered_size
         flow_warnings = check_flows(

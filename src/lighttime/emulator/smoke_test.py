@@ -6,6 +6,7 @@ loss, storage reserves, and fragments that fit no contact or store.
 
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import reduce
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -17,7 +18,10 @@ from lighttime.ledger.schema import DELIVER
 from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
+from lighttime.scenario.branches import insert_scripted_change
+from lighttime.scenario.change_types import Branch, Change
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.products import change_products
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import PlanRevision
 
@@ -52,13 +56,19 @@ def _select_samples(flows: list[Flow], plan_end: int, settings: Settings) -> lis
 
 
 def _replay_flows(
-    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision], seed: int, end: int
+    plan: Plan,
+    settings: Settings,
+    revisions: Sequence[PlanRevision],
+    seed: int,
+    end: int,
+    changes: Sequence[Change] = (),
 ) -> IntArray | None:
     """Return the columns of the DELIVER records up to `end`, or None if that would take long."""
     if len(plan.nodes) > _MAX_NODE_COUNT or len(plan.contacts.start) > _MAX_CONTACT_COUNT:
         return None
     settings = structs.replace(settings, flows={})  # `plan` has their lifetimes already
     scenario = Scenario("smoke test", plan, seed=seed, revisions=list(revisions))
+    scenario = reduce(insert_scripted_change, changes, replace(scenario, settings=settings))
     simulation = Simulation(build_run_config(scenario, settings, payload_mode="virtual"))
     for step in range(1, _STEP_COUNT + 1):
         if simulation.event_count > _MAX_EVENT_COUNT:
@@ -69,15 +79,29 @@ def _replay_flows(
 
 
 def measure_delivery(
-    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision] = (), seed: int = 0
+    plan: Plan,
+    settings: Settings,
+    revisions: Sequence[PlanRevision] = (),
+    seed: int = 0,
+    branches: Sequence[Branch] = (),
 ) -> Delivery | None:
-    """Return what a replay of all flows delivers; None if it would take long."""
-    bundle_count = sum(_count_bundles(flow, plan.end, settings) for flow in plan.flows)
+    """Return what a replay of all flows delivers; None if it would take long.
+
+    `plan` has the contacts after `branches`, and the flows before them. Those are after time 0.
+    """
+    changes = [
+        Change("", item.change.assignments, time=item.time, products=item.change.products)
+        for item in branches
+    ]
+    flows = plan.flows
+    for item in branches:
+        flows = change_products(flows, item.change.products, item.time)
+    bundle_count = sum(_count_bundles(flow, plan.end, settings) for flow in flows)
     if not bundle_count:
         return Delivery(0, 0)
     if bundle_count > _MAX_BUNDLE_COUNT:
         return None
-    columns = _replay_flows(plan, settings, revisions, seed, plan.end)
+    columns = _replay_flows(plan, settings, revisions, seed, plan.end, changes)
     if columns is None:
         return None
     streams, firsts, counts, sizes, missing_sizes, *_ = columns[FIRST_FIELD_COLUMN:]
@@ -85,7 +109,7 @@ def measure_delivery(
     for time, stream, first, count in zip(
         columns[TIME_COLUMN], streams, firsts, counts, strict=True
     ):
-        flow, sequence_numbers = plan.flows[stream], np.arange(first, first + count)
+        flow, sequence_numbers = flows[stream], np.arange(first, first + count)
         latencies = time - flow.get_times(sequence_numbers)
         late_count += int((latencies > flow.get_deadlines(sequence_numbers)).sum())
     return Delivery(int(counts @ (sizes - missing_sizes)), late_count)
