@@ -15,6 +15,7 @@ from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.units import describe_size
 from lighttime.replay.rehearsal_files import write_rehearsal
+from lighttime.replay.samples import Sample, SampleModel
 from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.in_memory import apply_changes, build_scenario
 from lighttime.scenario.loader import load_scenario
@@ -128,3 +129,11 @@ def test_replay_of_check_has_the_later_settings_and_products(tmp_path, capsys, k
     assert summary.bytes.delivered < compute_summary(make_mars_scenario()).bytes.delivered
     _, output = capture_command(capsys, "check", tmp_path)
     assert re.search(f"Replay: +{describe_size(summary.bytes.delivered)} ", output), output
+
+
+def test_sample_with_more_traffic_keeps_the_measured_rates():
+    scenario = apply_changes(make_mars_scenario(), 2000, **DROP)
+    measured = replace(scenario.plan.contacts, rate=scenario.plan.contacts.rate // 4)
+    sample = Sample(1, stress=Change("", load=1.5))
+    run_config = resolve_scenario(SampleModel(scenario, measured).build_scenario(sample))
+    assert set(run_config.actual.rate.tolist()) == {25_000}

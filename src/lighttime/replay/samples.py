@@ -166,8 +166,10 @@ class SampleModel:
         )
 
     def build_scenario(self, sample: Sample) -> Scenario:
-        scenario = replace(self.scenario, actual=self._sample_contacts(sample), seed=sample.seed)
-        return change_scenario(scenario, sample.stress) if sample.stress else scenario
+        scenario = self.scenario
+        if sample.stress:  # first, because this restores the actual contacts of a branch
+            scenario = change_scenario(scenario, sample.stress)
+        return replace(scenario, actual=self._sample_contacts(sample), seed=sample.seed)
 
     def resolve_scenario(
         self,

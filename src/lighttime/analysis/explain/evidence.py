@@ -126,8 +126,8 @@ def _format_title(run: FinishedRun, undos: Sequence[Undo], is_moved: bool = Fals
         case Failure.ROUTING if undo.assignments:
             return "Routing and scheduling"
         case Failure.ROUTING if undo.reset_key == "routing.algorithm":
-            names = (item.routing.algorithm for item in run.run_config.list_settings())
-            return f"Routing by {join_successive_names(names)}"
+            routers = (item.routing.algorithm for item in run.run_config.list_settings())
+            return f"Routing by {join_successive_names(routers)}"
         case Failure.ROUTING | Failure.SETTING:
             return f"The setting of {undo.reset_key}"
     return f"{failure.value} on {run.format_hop(node, peer)}"
