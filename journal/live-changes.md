@@ -83,6 +83,7 @@ A scenario has its flows, settings and revisions twice: after all changes, and b
 | A cut list kept its mean size and interval, unlike the written files, so the planner could differ. | They are computed again if rows were removed. |
 | The replay that tests an outdated plan or a plan update had no revisions, so its nodes also ignored the changes' settings and products. | It has a revision that repeats the plan at each such change. |
 | A setting of a change was never a candidate cause, and overrode the replay that reset it. | The candidates are the settings of all stages, and the replay omits the assignment. |
+| A sample with more traffic or a single loss lost its drawn outages and measured rates, because applying the changes again restored their actual contacts. | The sample's contacts are set last. |
 | `check` replayed the first settings throughout, and reported 40 MB where the run delivered 18.4 MB. `compare` and the report's subtitle omitted the later settings. | They have the changes. |
 
 ## Limits

@@ -103,9 +103,10 @@ class RunConfig:
     def list_branches(self) -> "list[ResolvedBranch]":
         return [*self.scripted_changes, *filter(None, [self.branch])]
 
-    def list_settings(self) -> list[Settings]:
-        """Return the settings at plan time 0, and those from each branch on."""
-        return [self.settings, *(branch.settings for branch in self.list_branches())]
+    def list_settings(self, end: int = NEVER) -> list[Settings]:
+        """Return the settings at plan time 0, and those of each branch up to `end`."""
+        later = (item.settings for item in self.list_branches() if item.source.time <= end)
+        return [self.settings, *later]
 
     def list_revisions(self, node: int) -> list[PlanRevision]:
         """Return the plans that `node` knows, by time; the first is from time 0."""

@@ -173,7 +173,7 @@ def _select_airtime_links(summary: Summary) -> list[int]:
 
 
 def _format_subtitle(run: FinishedRun) -> str:
-    summary, all_settings = run.summary, run.run_config.list_settings()
+    summary, all_settings = run.summary, run.run_config.list_settings(run.reached_time)
     duration_s = summary.plan_time_s if summary.is_stopped else summary.end_time_s
     parts = [
         f"run {run.directory.resolve().name}",
@@ -270,7 +270,7 @@ def build_run_page(
         updates,
         shortened,
     ]
-    first_settings, *later_settings = run.run_config.list_settings()
+    first_settings, *later_settings = run.run_config.list_settings(run.reached_time)
     has_changed = any(item != first_settings for item in later_settings)
     title = "Settings at the start of this run" if has_changed else "Settings of this run"
     settings = Listing(title, format_settings(first_settings))
