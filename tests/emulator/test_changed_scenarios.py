@@ -28,7 +28,7 @@ from tests.support.rehearsals import Rehearsal
 DROP = {"products": [{"name": "image19", "drop": True}]}
 
 
-def make_mars_scenario(**keys):
+def make_mars_scenario(extra_rows=(), **keys):
     """Image `index` is created at `500 * index + 1` s, and is larger than the previous one."""
     contacts = [
         {"source": source, "destination": destination, "start": 0, "end": 20_000}
@@ -40,7 +40,7 @@ def make_mars_scenario(**keys):
         | {"size": f"{10 + index**2} kB", "name": f"image{index}", "deadline": "1 h"}
         for index in range(20)
     ]
-    return build_scenario(contacts, submissions=submissions, **keys)
+    return build_scenario(contacts, submissions=[*extra_rows, *submissions], **keys)
 
 
 def resolve_scenario(scenario, **options):
@@ -137,3 +137,11 @@ def test_sample_with_more_traffic_keeps_the_measured_rates():
     sample = Sample(1, stress=Change("", load=1.5))
     run_config = resolve_scenario(SampleModel(scenario, measured).build_scenario(sample))
     assert set(run_config.actual.rate.tolist()) == {25_000}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/export-of-an-empty-list.md")
+def test_export_keeps_the_streams_after_a_list_that_the_duration_empties(tmp_path):
+    row = {"time": 9000, "source": "mars", "destination": "earth", "flow": "atlas", "size": "1 kB"}
+    scenario = make_mars_scenario(extra_rows=[row | {"name": "map", "deadline": "1 h"}])
+    Rehearsal(tmp_path / "run", scenario, duration=3000 * SECOND)
+    assert write_rehearsal(tmp_path / "run", tmp_path / "out") == []
