@@ -68,6 +68,7 @@ def check_command(
     from lighttime.scenario.loader import inspect_scenario
     from lighttime.scenario.resolve import build_run_config, resolve_plan
     from lighttime.scenario.traffic_limit import check_traffic_limit, may_exceed_traffic_limit
+    from lighttime.scenario.traffic_selection import select_scenario_traffic
     from lighttime.solvers.small_stores import list_small_store_warnings
 
     traffic_end = None if duration is None else parse_duration(duration)
@@ -78,7 +79,10 @@ def check_command(
         settings = load_settings(settings_path, assignments or (), base=settings, plan=plan)
     except InputError as error:
         problems += error.problems
-    plan = resolve_plan(plan, settings, traffic_end, load)
+    selected = select_scenario_traffic(scenario, traffic_end, load)
+    plan = first_plan = resolve_plan(selected.plan, settings)
+    if branches := [item for item in selected.list_branches() if item.time]:
+        first_plan = resolve_plan(replace(selected.plan, flows=branches[0].flows), settings)
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
     run_plan = plan
@@ -92,7 +96,9 @@ def check_command(
     with track_stage("checking the routes and the capacity"), ThreadPoolExecutor(1) as executor:
         capacity = None if problems else executor.submit(assess_scenario, scenario, plan, settings)
         revisions, seed = scenario.revisions, scenario.seed
-        delivery = None if problems else measure_delivery(plan, settings, revisions, seed)
+        delivery = (
+            None if problems else measure_delivery(first_plan, settings, revisions, seed, branches)
+        )
         offered_size = sum(flow.count_bytes(plan.end) for flow in plan.flows)
         is_delivered = delivery is not None and delivery.size == offered_size
         flow_warnings = check_flows(
