@@ -15,5 +15,6 @@
 - **Wrong guess:** The first version kept the number only in shared memory. The run failed, but passed after a reboot and `resume` (model). A replica that is
   opened without its acknowledged frame now saves the number in `control/lost-frames/`.
 - **Limit:** A reboot before any process has opened the restored replica loses the evidence. A refused `resume` opens none.
-- **Model:** The oracle counts an opened replica's acknowledgements as a witness. This rule also protects the schedules of four other rules, whose tests therefore disable it.
+- **Model:** The oracle counts an opened replica's acknowledgements as a witness. This rule also protected the schedules of four other rules. Three have new schedules, in which a reboot
+  erases the numbers. For "retained version" no such schedule was found among about 4,000, so its test disables both rules. The liveness check excuses a lost frame only on a host that had a disk fault.
 - **Test:** `test_restored_host_reveals_that_a_rebooted_one_is_a_backup_too` in `tests/cluster/test_restore_detection.py`.

@@ -34,6 +34,8 @@ OLD_EPOCH = "run; back_up a; resume run a; restore a"
 SECOND_EPOCH = "partition c; resume run ab; restore a +0; partition b run; unpause second"
 LOST_VOTE = "partition b; pause second Read a; heal"  # the request to b has been waiting
 RESTART_WITHOUT_MIRROR = "run; back_up a; crash a +0; erase_mirrors b x +0; restore a"
+# The reboot erases the acknowledged sequence numbers of host b.
+REBOOT_WITHOUT_MIRROR = "run; back_up a; crash a +0; boot b +0; erase_mirrors b x +0"
 RESTORE_WITHOUT_MIRROR = "run; back_up a; restore_replicas a +0; erase_mirrors b"
 # Only the shared memory of one host shows that both are backups.
 RESTORED_STORE_AND_IMAGE = "run; back_up a +0; back_up b; restore_replicas a +0; restore b"
@@ -49,8 +51,8 @@ LATE_SPARE = (
 RETURNED_MIRROR = (
     "run; stall_mirror b; back_up a; back_up c; stall_mirror d; restore a +0; restore c"
 )
-# The rule "acknowledged sequence" protects their schedules too, so it is disabled in their tests.
-COVERED_RULES = {"disk check", "old-disk marker", "retained version", "read quorum of an epoch"}
+# The rule "acknowledged sequence" protects their schedules too, so their tests also disable it.
+COVERED_RULES = {"retained version"}
 # For each key of `DEFECTS`, a schedule that is safe only because of that rule.
 SCHEDULES = {
     "majority": (TWO_HOSTS, SPLIT_RUN),
@@ -101,8 +103,11 @@ SCHEDULES = {
         "run; back_up a; pause a Prepare; resume run ab; back_up b; unpause; restore a +0; "
         "restore b +0; resume run ab",
     ),
-    "disk check": (TWO_NODES, RESTART_WITHOUT_MIRROR),
-    "old-disk marker": (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; boot a; resume run ab"),
+    "disk check": (TWO_NODES, f"{REBOOT_WITHOUT_MIRROR}; restore a; resume run ab"),
+    "old-disk marker": (
+        TWO_HOSTS._replace(node_hosts=(0, 1)),
+        "run; back_up a; erase_mirrors b x +12; boot b +60; restore a",
+    ),
     "acknowledged sequence": (TWO_HOSTS, f"{RESTORED_STORE_AND_IMAGE}; resume run ab"),
     "synced version": (TWO_HOSTS, RESTORE_WITHOUT_MIRROR),
     "retained version": (
@@ -111,8 +116,7 @@ SCHEDULES = {
     ),
     "read quorum of an epoch": (
         TWO_NODES,
-        "run; back_up a; crash a +0; erase_mirrors b x +0; pause a Read; restore a +0; "
-        "resume run abc; unpause",
+        f"{REBOOT_WITHOUT_MIRROR}; pause a Read; restore a +0; resume run abc; unpause",
     ),
     "read quorum of a node": (
         THREE_HOSTS,
@@ -220,6 +224,9 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         failing = next((item for item in schedules if check_schedule(item).is_violation), None)
     assert failing
     count_outcomes([failing, *schedules[:5]])
+    if rule in COVERED_RULES:
+        monkeypatch.undo()
+        count_outcomes([failing, *schedules[:5]])
 
 
 @pytest.mark.parametrize(
@@ -239,6 +246,7 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         SCHEDULES["continuous voters"],
         (TWO_NODES, RESTART_WITHOUT_MIRROR),
         (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
+        (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; boot a; resume run ab"),
         (TWO_NODES, SECOND_RESTORE),
         (TWO_HOSTS, f"{RESTORED_STORE_AND_IMAGE}; resume run ab; boot a; resume run ab"),
         (TWO_HOSTS, f"{RESTORED_MIRROR_AND_IMAGE}; resume run ab; boot b; resume run ab"),

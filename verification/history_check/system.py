@@ -138,7 +138,8 @@ class System(contextlib.ExitStack):
                 assert self.launcher.process.poll() is None, self.launcher.log_path.read_text()
                 return False
             self.supervise_processes()
-            return get_run_status(self.run_directory).state in ("running", "paused")
+            state = get_run_status(self.run_directory).state
+            return state == "running" or (state == "paused" and bool(self.operators))
 
         wait_until(is_running, "all nodes are running")
         self._layouts.append((time.monotonic(), read_manifest(self.run_directory).layout))

@@ -5,7 +5,7 @@ from random import Random
 
 from lighttime.store.history import History
 from verification.replica_model.cluster import HOST_NAMES, Machine, Replica, RunDirectory
-from verification.replica_model.oracle import ViolationError
+from verification.replica_model.oracle import Oracle, ViolationError
 from verification.replica_model.schedules import SETTLING_STEP_COUNT, Action
 from verification.replica_model.simulation import REQUEST_COUNT, Simulation
 
@@ -77,10 +77,14 @@ def _lacks_read_quorum(machines: list[Machine], min_epoch: int, node: int) -> bo
     )
 
 
-def _has_lost_acknowledged_frame(machines: list[Machine], node: int) -> bool:
-    """Only the shared memory of an intact store can show that it never had that frame."""
+def _has_lost_acknowledged_frame(oracle: Oracle, machines: list[Machine], node: int) -> bool:
+    """Only the shared memory of an intact store can show that it never had that frame.
+
+    The record of a host without a disk fault excuses no stall.
+    """
     keys = (node, False), (node, True)
-    records = [r for m in machines for r in (m.acknowledged_sequences, m.disk.lost_sequences)]
+    faulty = [machine for machine in machines if machine in oracle.faulty_voters]
+    records = [r for m in faulty for r in (m.acknowledged_sequences, m.disk.lost_sequences)]
     sequences = [
         replica.history.sequence
         for machine in machines
@@ -111,7 +115,7 @@ def _has_sufficient_disks(
     for node in range(len(layout.node_names)):
         if _lacks_read_quorum(machines, max(epochs), node):
             return False
-        if _has_lost_acknowledged_frame(machines, node):
+        if _has_lost_acknowledged_frame(oracle, machines, node):
             return False
         operations = {item for item in oracle.confirmed if item.node == node}
         replicas = [m.disk.stores[node] for m in machines if node in m.disk.stores]

@@ -62,6 +62,7 @@ class Oracle:
         self.chain: list[EpochRecord] = []  # the chosen records, in order
         self.confirmed: dict[Operation, EpochRecord] = {}
         self.is_forced = False
+        self.faulty_voters: set[Voter] = set()  # a fault has changed the disk of each
         self._acceptors: dict[tuple[RecordKey, Ballot], set[str]] = defaultdict(set)
         self._witnesses: dict[Fact, set[Voter]] = defaultdict(set)
         self._recipients: dict[Fact, set[Voter]] = defaultdict(set)  # former witnesses too
@@ -108,6 +109,7 @@ class Oracle:
 
     def record_disk_fault(self, voter: Voter, *, is_old_copy: bool) -> None:
         """Call this after a fault has changed the disk of `voter`."""
+        self.faulty_voters.add(voter)
         if self._replaced_names.get(voter) != voter.get_name():
             self._replaced_names.pop(voter, None)
         if is_old_copy:

@@ -6,7 +6,11 @@ from typing import Final, NamedTuple
 
 import polars as pl
 
-from lighttime.analysis.explain.losses import has_link_dropped_segments, is_block_refused
+from lighttime.analysis.explain.losses import (
+    has_link_dropped_segments,
+    is_block_refused,
+    is_burst_lost_in_restart,
+)
 from lighttime.analysis.explain.route_choice import RouteComparison
 from lighttime.analysis.explain.trace import Record, filter_records, select_records
 from lighttime.analysis.metrics.outcomes import Cause
@@ -129,6 +133,9 @@ def _describe_transmissions(run: RecordedRun, bursts: list[Record]) -> str:
         for row in run.find_contacts(outages, hop, burst["start"], burst["end"]):
             start, end = map(run.format_time, (outages.start[row], outages.end[row]))
             return f"{text} into an unannounced outage, {start} to {end}"
+    if any(is_burst_lost_in_restart(run, hop[1], burst) for burst in bursts):
+        peer = run.get_name(hop[1])
+        return f"{text}; {peer} had an unscripted restart, which discards the data in flight to it"
     if bursts[0]["use"] in (schema.USE_FIRST, schema.USE_CUSTODY_RESEND):
         if is_block_refused(run, *hop, bursts[0]["session"]):
             return f"{text}; {run.get_name(hop[1])} had no storage for it"

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from lighttime.analysis.explain.trace import Record
 from lighttime.analysis.recorded_run import RecordedRun
 from lighttime.ledger import schema
 
@@ -11,6 +12,26 @@ def is_block_refused(run: RecordedRun, node: int, peer: int, session: int) -> bo
     cancels = run.read_records(schema.CANCEL, peer)
     is_refusal = (cancels.reason == schema.CANCELLED_NO_STORAGE) & (cancels.is_sender == 0)
     return bool((is_refusal & (cancels.peer == node) & (cancels.session == session)).any())
+
+
+def is_burst_lost_in_restart(run: RecordedRun, peer: int, burst: Record) -> bool:
+    """Return whether `burst` is in the gap in receptions around an unscripted restart of `peer`.
+
+    A `RESTART` has the time of the last durable commit, which precedes the failure.
+    """
+    restarts = run.read_records(schema.RESTART, peer)
+    restarts = restarts[restarts.scripted == 0]
+    if not len(restarts):
+        return False
+    actual, receptions = run.run_config.actual, run.read_records(schema.RECEIVE, peer)
+    receptions = receptions[receptions.link == burst["link"]]
+    rows = run.find_contacts(actual, (burst["node"], peer), burst["start"], burst["end"])
+    delays = [actual.delay[row] for row in rows if actual.link[row] == burst["link"]]
+    arrival = burst["end"] + max(delays, default=0) + run.run_config.settings.processing_delay
+    if not delays or arrival >= run.end_time or (receptions.start == burst["start"]).any():
+        return False
+    previous_row = receptions.row[receptions.start < burst["start"]].max(initial=-1)
+    return bool(((restarts.row > previous_row) & (restarts.time <= arrival)).any())
 
 
 def has_link_dropped_segments(run: RecordedRun, node: int, peer: int, session: int) -> bool:

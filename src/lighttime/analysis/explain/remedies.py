@@ -99,6 +99,8 @@ def _describe_attempts(run: FinishedRun, report: RemedyReport, baseline: Attempt
         effect = describe_effect(run, baseline, attempt)
         return f"{label}: {_describe_changes(run, attempt)}. That {effect}."
 
+    if not baseline.undelivered_bytes and any(not item.scripted for item in run.summary.restarts):
+        yield "An unchanged replay has no unscripted restart, stop or client, and loses nothing."
     if not (best := report.best):
         yield "None of the replayed changes helps."
     else:
