@@ -12,10 +12,12 @@ import pytest
 
 from lighttime.client import Client, NodeUnreachableError
 from lighttime.cluster.launch.epoch_change import renew_epoch
+from lighttime.cluster.local import inventory
 from lighttime.cluster.local.inventory import read_commit_extents
 from lighttime.cluster.local.process_lock import is_process_alive
 from lighttime.cluster.local.store_moves import demote_stores
 from lighttime.cluster.manifest import read_manifest
+from lighttime.cluster.placement.commit_extents import describe_outdated_store
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.plan.errors import InputError
@@ -123,6 +125,26 @@ def test_restored_store_continues_from_a_rebooted_mirror_that_lacks_only_unconfi
     cluster.start_daemons("b")
     cluster.submit_bundle("last")
     cluster.check_bundles()
+
+
+def test_commit_during_the_inventory_is_not_taken_for_a_lost_frame(cluster):
+    """Node rover commits after each read of a log, as it does under load."""
+    cluster.start_run("ab")
+    cluster.submit_bundle("early")
+    layout, read_history = read_manifest(cluster.run_directory).layout, inventory._read_history
+
+    def read_history_and_commit(directory):
+        history = read_history(directory)
+        cluster.submit_bundle(secrets.token_hex(8))
+        return history
+
+    def read_extents():
+        states = {name: get_host(cluster, name).state for name in "ab"}
+        return {name: read_commit_extents(state, layout.epoch) for name, state in states.items()}
+
+    witnesses = read_extents()
+    with patch.object(inventory, "_read_history", read_history_and_commit):
+        assert describe_outdated_store(layout, witnesses, read_extents()) == ""
 
 
 def test_second_restore_is_detected(cluster, tmp_path):
