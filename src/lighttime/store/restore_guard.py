@@ -83,8 +83,12 @@ class RestoreGuard:
         return None
 
     def read_acknowledged_sequence(self, history: History) -> int:
-        lost_sequence = read_watermark(self._lost_frame_path).sequence
-        return select_acknowledged_sequence(history, self._read_retained_sequence(), lost_sequence)
+        """`history` is that of a replica that no process writes."""
+        return select_acknowledged_sequence(history, *self.read_sequence_records())
+
+    def read_sequence_records(self) -> tuple[int, int]:
+        """Return the arguments `retained` and `lost` of `select_acknowledged_sequence`."""
+        return self._read_retained_sequence(), read_watermark(self._lost_frame_path).sequence
 
     def _read_retained_sequence(self) -> int:
         with suppress(FileNotFoundError, struct.error):

@@ -19,7 +19,7 @@ from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.layout import CURRENT_NAME, get_watermark_path, has_files, read_active_segment
 from lighttime.store.log_format import Frame
 from lighttime.store.quorum import ReplicaState
-from lighttime.store.restore_guard import is_behind, is_suspect
+from lighttime.store.restore_guard import is_behind, is_suspect, select_acknowledged_sequence
 from lighttime.store.watermark import read_watermark
 
 
@@ -109,15 +109,17 @@ def read_commit_extents(
         node, is_mirror = identity.node, directory.parent == state.mirror_directory
         if node not in extents.acknowledged or identity.epoch < min_epoch:
             continue
-        # The version never exceeds the log, and the marker precedes a catch-up.
+        # Read these before the log, which they then never exceed. The marker precedes a catch-up.
         guard = create_guard(state, node, is_mirror=is_mirror)
         version, retained_version = guard.read_version(), guard.read_retained_version()
+        sequence_records = guard.read_sequence_records()
         if not (history := _read_history(directory)).sequence:
             continue
         is_restored = is_behind(history, retained_version)
         is_old = is_suspect(history, version, is_restored or guard.is_disk_old())
         replica = ReplicaState(history, identity.epoch, identity.host, not is_mirror, is_old)
-        replica = replace(replica, acknowledged_sequence=guard.read_acknowledged_sequence(history))
+        acknowledged_sequence = select_acknowledged_sequence(history, *sequence_records)
+        replica = replace(replica, acknowledged_sequence=acknowledged_sequence)
         extents.replicas.setdefault(node, []).append(replica)
         if version is None:
             extents.unverified_nodes.add(node)
