@@ -303,7 +303,8 @@ class HostFaults:
             return False
         system.launcher.kill_process()
         system.testbed.scan_logs()
-        resume_clients = [client.pause_process() for client in system.clients.values()]
+        writers = [*system.clients.values(), *system.operators.values()]
+        resume_clients = [client.pause_process() for client in writers]
         shutil.rmtree(system.run_directory)
         self._change_hosts(self._all_indexes)
         for resume_client in resume_clients:
