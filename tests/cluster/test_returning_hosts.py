@@ -1,6 +1,7 @@
 """Paced runs on hosts that are omitted, return, swap addresses or change their disks."""
 
 import json
+import os
 import shutil
 import signal
 
@@ -90,6 +91,44 @@ def test_restored_sole_host_starts_no_node_after_another_has_joined(cluster):
     cluster.check_bundles()
 
 
+def pause_writers(host):
+    """Even an idle node commits several log frames per second."""
+    pids = [node.pid for node in host.get_status().nodes] + [host.state.mirror_lock.get_holder()]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(map(is_process_paused, pids)), "the nodes and mirrors are paused")
+
+
+def copy_run(directory, backup):
+    return shutil.copytree(directory, backup, ignore=shutil.ignore_patterns(".*"))
+
+
+def replace_run(daemon, directory, backup):
+    process = daemon.command.process
+    process.send_signal(signal.SIGSTOP)  # it stops watching a run whose directory is absent
+    wait_until(lambda: is_process_paused(process.pid), "the daemon is paused")
+    directory.rename(backup.with_name("original"))
+    backup.rename(directory)
+    process.send_signal(signal.SIGCONT)
+
+
+def test_resume_refuses_an_outdated_backup_of_a_sole_host_under_its_daemon(cluster, tmp_path):
+    cluster.testbed.expected_exception += "|may lack confirmed"
+    cluster.start_run("ab")
+    cluster.move_run("a")
+    (directory,) = tmp_path.glob("a/runs/*")
+    backup = copy_run(directory, tmp_path / "backup")
+    cluster.submit_bundle("second")
+    cluster.launcher.kill()
+    replace_run(cluster.daemons["a"], directory, backup)
+    assert not is_rejoined(cluster.daemons["a"])
+    assert "may lack confirmed" in cluster.start_resume("").wait_for_exit(1)
+    shutil.rmtree(directory)
+    (tmp_path / "original").rename(directory)
+    cluster.move_run("a")
+    cluster.check_bundles()
+
+
 def test_resume_confirms_the_epoch_of_a_sole_host_that_is_restored_under_its_daemon(
     cluster, tmp_path
 ):
@@ -98,13 +137,8 @@ def test_resume_confirms_the_epoch_of_a_sole_host_that_is_restored_under_its_dae
     cluster.submit_bundle("second")
     cluster.launcher.kill()
     (directory,) = tmp_path.glob("a/runs/*")
-    backup = shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
-    daemon = cluster.daemons["a"].command.process
-    daemon.send_signal(signal.SIGSTOP)  # it stops watching a run whose directory is absent
-    wait_until(lambda: is_process_paused(daemon.pid), "the daemon is paused")
-    directory.rename(tmp_path / "original")
-    backup.rename(directory)
-    daemon.send_signal(signal.SIGCONT)
+    pause_writers(*find_local_hosts(tmp_path / "a"))
+    replace_run(cluster.daemons["a"], directory, copy_run(directory, tmp_path / "backup"))
     assert not is_rejoined(cluster.daemons["a"])
     cluster.start_resume("")
     wait_for_status(cluster.run_directory, "running")
@@ -331,7 +365,7 @@ def test_run_that_is_restored_under_a_live_daemon_continues(cluster, tmp_path):
     cluster.start_run("ab")
     cluster.launcher.kill()
     (directory,) = tmp_path.glob("a/runs/*")
-    backup = shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
+    backup = copy_run(directory, tmp_path / "backup")
     directory.rename(directory.with_suffix(".bak"))
     backup.rename(directory)
     cluster.start_resume("")
