@@ -13,3 +13,6 @@
 - **Cost:** One `resume` after each reboot of a sole host, unless a launcher is attached.
 - **Test:** `tests/cluster/test_returning_hosts.py`: `test_restored_sole_host_starts_no_node_after_another_has_joined` and
   `test_resume_confirms_the_epoch_of_a_sole_host_that_is_restored_under_its_daemon`, which ends with a reboot.
+- **A race in that test:** It copied the directory while the nodes ran, and an idle node commits a frame every 0.22 s. Since a host's
+  [retained records](restore-during-an-epoch-change.md) apply to a directory that replaces the run's, such a copy is rightly refused if it lacks a frame.
+  The test now pauses the writers first, and `test_resume_refuses_an_outdated_backup_of_a_sole_host_under_its_daemon` covers the other order.

@@ -23,6 +23,18 @@ from tests.support.cluster import find_local_hosts, kill_process, wait_for_statu
 from tests.support.paced_cluster import Cluster
 from tests.support.restores import restore_files
 
+# Once `path` exists, the supervisor of host a deletes it, and finds `control/active` absent once.
+BRIEFLY_ABSENT_MARKER = """
+import os, pathlib, sys
+if "lighttime.cluster.local.supervisor" in sys.orig_argv:
+    def exists(self, call=pathlib.Path.exists):
+        if self.name == "active" and "/a/runs/" in str(self.resolve()) and os.path.exists({path!r}):
+            os.unlink({path!r})
+            return False
+        return call(self)
+    pathlib.Path.exists = exists
+"""
+
 
 @pytest.fixture
 def cluster(testbed):
@@ -160,6 +172,39 @@ def test_restored_lock_file_leaves_one_supervisor(cluster):
         lambda: lock.get_holder() == pid or not is_process_alive(pid), "one supervisor is left"
     )
     shutil.rmtree(host.state.runtime_directory)
+    cluster.submit_bundle("late")
+    cluster.check_bundles()
+
+
+def test_run_continues_after_a_restore_has_recreated_its_active_marker(
+    cluster, tmp_path, customize_python
+):
+    """`tar -x` and `cp --remove-destination` delete each file before they write it."""
+    path = tmp_path / "fault"
+    customize_python(BRIEFLY_ABSENT_MARKER.format(path=str(path)))
+    cluster.start_run("abc")
+    cluster.launcher.kill()
+    state = get_host(cluster, "a").state
+    pid = state.supervisor_lock.get_holder()
+    path.touch()
+    wait_until(lambda: not is_process_alive(pid), "the supervisor has exited")
+    assert state.active_path.exists()
+    cluster.submit_bundle("late")
+    cluster.check_bundles()
+
+
+def test_daemon_watches_a_run_again_when_its_active_marker_returns(cluster):
+    cluster.start_run("abc")
+    cluster.launcher.kill()
+    state, daemon = get_host(cluster, "a").state, cluster.daemons["a"].command
+    marker = state.active_path.rename(cluster.testbed.directory / "marker")
+    wait_until(
+        lambda: (
+            "no longer active" in daemon.read_output() and not state.supervisor_lock.get_holder()
+        ),
+        "the daemon and the supervisor have left the run",
+    )
+    marker.rename(state.active_path)
     cluster.submit_bundle("late")
     cluster.check_bundles()
 

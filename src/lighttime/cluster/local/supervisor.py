@@ -195,7 +195,8 @@ class Supervisor:
     def supervise_children(self, path: Path) -> bool:
         """Keep the children running while their directory is at `path`.
 
-        Return True if the run is over, else False.
+        Return whether the run has failed or closed. An absent `active_path` does not count,
+        because a restore may be about to write it again.
         """
         state = self._state
         gc.collect()
@@ -211,7 +212,7 @@ class Supervisor:
                 absent = [c for c in self._children if not c.is_forked and not c.has_closed]
                 due = [] if state.needs_restart() else list(filter(self._prepare_restart, absent))
                 if self._has_run_reached(PHASE_CLOSED):
-                    break
+                    return True
                 if self._is_rollback_due:
                     state.restart_path.touch()
                 if state.needs_restart():
@@ -228,7 +229,7 @@ class Supervisor:
                 received = signal.sigtimedwait(_WAKE_SIGNALS, _POLL_INTERVAL_S)
                 if received is not None and received.si_signo == signal.SIGTERM:
                     return False
-            return True
+            return bool(state.read_failure())
         finally:
             self._kill_unlocked_children()
             self._write_snapshot()
@@ -446,7 +447,7 @@ def _supervise_directory(state: HostState, path: Path, key: bytes | None) -> Non
         raise_soft_limits()
         _LIBC.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
         is_over = Supervisor(state, assignment, key).supervise_children(path)
-        while not is_over and state.needs_restart():
+        while not is_over and state.active_path.exists() and state.needs_restart():
             if not state.table_path.exists():
                 _logger.warning("restarting all processes: %s was deleted", state.table_path)
             is_over = Supervisor(state, assignment, key).supervise_children(path)

@@ -139,6 +139,8 @@ class RunRegistry:
             status.known_epoch, status.base_epoch_id = known.epoch, known.base_epoch_id
         if failover := self._failovers.get(run_id):
             status.failover_problem = failover.problem
+        elif status.is_active and host.is_confirmed():  # a restore has recreated `active_path`
+            self.watch_run(run_id)
         return status
 
     def exchange_heartbeat(self, run_id: str, name: str, heartbeat: Heartbeat) -> Heartbeat:
