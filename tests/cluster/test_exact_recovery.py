@@ -16,6 +16,7 @@ from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.checkpoints.period import PERIOD_VARIABLE
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
+from lighttime.emulator.heap_template import is_heap_template_supported
 from lighttime.plan.constants import SECOND
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
@@ -120,6 +121,7 @@ def test_faults_leave_the_summary_unchanged(
     check_result(run, expected)
 
 
+@pytest.mark.skipif(not is_heap_template_supported(), reason="needs glibc and CPython before 3.14")
 def test_nodes_that_discard_their_pages_leave_the_summary_unchanged(
     testbed, ring, expected, monkeypatch, customize_python
 ):
