@@ -1,6 +1,7 @@
 """Polls a run's hosts for its status and its nodes' samples."""
 
 import contextlib
+import time
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -82,9 +83,11 @@ class Observer:
     def observe_run(self) -> Observation:
         """Raise `InputError`, `RunError` or `OSError` if the run directory is unreadable."""
         read_manifest(self._directory, self._run_id)
+        start_time = time.monotonic_ns()
         manifest, status, statuses = poll_run(self._directory)
+        delay = time.monotonic_ns() - start_time
         is_sampled = status.state in LIVE_STATES and not manifest.in_process
-        samples = self._sample_nodes(manifest, status, statuses) if is_sampled else {}
+        samples = self._sample_nodes(manifest, status, statuses, delay) if is_sampled else {}
         commands = read_commands(self._directory)
         changes = list_changes(commands)
         if self._input is None or self._input.changes != changes:
@@ -105,10 +108,11 @@ class Observer:
         )
 
     def _sample_nodes(
-        self, manifest: Manifest, status: RunStatus, statuses: list[HostStatus]
+        self, manifest: Manifest, status: RunStatus, statuses: list[HostStatus], delay: int
     ) -> dict[int, NodeSample]:
+        """No node got a request during `delay`, which lasts seconds if a host does not answer."""
         layout = manifest.layout
-        timeout = SILENCE_TIMEOUT + len(layout.node_names) * _SILENCE_TIMEOUT_PER_NODE
+        timeout = delay + SILENCE_TIMEOUT + len(layout.node_names) * _SILENCE_TIMEOUT_PER_NODE
 
         def sample_host(index: int, host: Host) -> list[NodeSample]:
             if statuses[index].epoch == layout.epoch and statuses[index].nodes:
