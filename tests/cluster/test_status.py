@@ -273,3 +273,22 @@ def test_stop_ends_although_a_node_never_closes(tmp_path, hosts, monkeypatch):
         pytest.raises(RunError, match="still open: 1 node, such as node station on b"),
     ):
         monitor.Monitor(tmp_path, deployment, stop_requested, on_status).watch_run()
+
+
+@pytest.mark.usefixtures("no_supervisors")
+def test_stop_waits_for_a_missing_host_after_the_launcher_was_paused(tmp_path, hosts, monkeypatch):
+    """The first poll after the pause fails if the daemon has restarted meanwhile."""
+
+    def get_time():
+        return on_status.call_count + (10_000.0 if hosts[1].get_status.call_count > 1 else 0.0)
+
+    on_status, stop_requested = Mock(), threading.Event()
+    results = [hosts[1].get_status(), *[ConnectionResetError()] * 100]
+    hosts[1].get_status = Mock(side_effect=results)
+    monkeypatch.setattr(monitor, "time", Mock(monotonic=get_time))
+    monkeypatch.setattr(monitor, "is_failover_expected", lambda *_: False)
+    write_record(tmp_path / MANIFEST_NAME, MANIFEST)
+    on_status.side_effect = lambda _: on_status.call_count > 1 and stop_requested.set()
+    with closing(Deployment(LAYOUT, hosts)) as deployment, pytest.raises(monitor.MissingHostsError):
+        monitor.Monitor(tmp_path, deployment, stop_requested, on_status).watch_run()
+    assert on_status.call_count == monitor.STOP_TIMEOUT_S + 3

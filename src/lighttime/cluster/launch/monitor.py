@@ -1,6 +1,7 @@
 """Watches a deployed run until its ledgers are collected. Several monitors may watch one run."""
 
 import contextlib
+import math
 import secrets
 import time
 from collections.abc import Callable, Iterator
@@ -101,6 +102,7 @@ class Monitor:
         self._snapshot_time = 0.0
         self._stop_time: float | None = None  # when `stop_requested` was first seen
         self._export_failure_count = 0
+        self._missing_time = math.inf  # since when each poll has lacked a host
         self._failover: Failover | None = None
         self._collection_log = RetryLog("collecting the ledgers")
 
@@ -331,11 +333,11 @@ class Monitor:
             self._run_directory, manifest, statuses, is_inspected=is_inspected
         )
         self._on_status(status)
-        if (
-            self._stop_requested.is_set()
-            and self._get_stall_time() > _get_stop_timeout(layout, statuses)
-            and any(host.epoch != layout.epoch for host in statuses)
-        ):
+        # The stall time alone would include a pause of this process.
+        now, is_missing = time.monotonic(), any(host.epoch != layout.epoch for host in statuses)
+        self._missing_time = min(now, self._missing_time) if is_missing else math.inf
+        wait_time = min(self._get_stall_time(), now - self._missing_time)
+        if self._stop_requested.is_set() and wait_time > _get_stop_timeout(layout, statuses):
             causes = "; ".join(status.waiting_for)
             raise MissingHostsError(f"the nodes cannot close without {causes}")
 
