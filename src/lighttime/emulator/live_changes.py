@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Final
+from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import structs
 
@@ -18,7 +18,6 @@ from lighttime.scenario.change_types import Change
 from lighttime.scenario.changed_input import ChangedInputs, list_changes
 from lighttime.scenario.commands import Command
 from lighttime.scenario.formats.times import describe_plan_time
-from lighttime.scenario.live_change_file import LiveChangeFile, open_change_file
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.rehearsal import (
@@ -30,6 +29,9 @@ from lighttime.scenario.rehearsal import (
 from lighttime.scenario.resolve import resolve_contacts, resolve_crashes
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.timeline import Timeline
+
+if TYPE_CHECKING:
+    from lighttime.scenario.live_change_file import LiveChangeFile
 
 MAX_CHANGE_SIZE: Final = 1_000_000  # bytes of `Command.change`, which the voters store
 _MAX_PROBE_COUNT: Final = 8
@@ -47,7 +49,7 @@ def _probe_load_limit(run_config: RunConfig, scenario: Scenario, change: Change)
 
 
 def _find_earliest_time(
-    run_config: RunConfig, scenario: Scenario, file: LiveChangeFile, reached_time: int, time: int
+    run_config: RunConfig, scenario: Scenario, file: "LiveChangeFile", reached_time: int, time: int
 ) -> int:
     """Return the first free whole second from `time` on at which the change can be loaded.
 
@@ -109,6 +111,9 @@ def build_apply_command(
     than `speed`. The change takes effect at `at`, or else at the time that `source` states, or else
     as early as possible.
     """
+    # It imports Polars, which starts threads. The fork server imports this module.
+    from lighttime.scenario.live_change_file import open_change_file
+
     changes = list_changes(commands)
     inputs = ChangedInputs(run_directory)
     run_config = build_changed_input(inputs, changes)
