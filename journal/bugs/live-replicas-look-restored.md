@@ -5,4 +5,4 @@
 - **Cause:** `read_commit_extents` read a replica's acknowledged sequence number after its log. A commit in between made the replica look as if it had lost
   an [acknowledged frame](restored-host-accepts-another-backup.md). Slow reads made that likely for all replicas of a node, and used up the 5 s for retries.
 - **Fix:** The number is read before the log, like the versions.
-- **Test:** `test_commits_during_the_reading_of_live_replicas_are_no_sign_of_a_restore`.
+- **Test:** `test_commit_during_the_inventory_is_not_taken_for_a_lost_frame`.

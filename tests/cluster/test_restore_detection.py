@@ -12,12 +12,10 @@ import pytest
 
 from lighttime.client import Client, NodeUnreachableError
 from lighttime.cluster.launch.epoch_change import renew_epoch
-from lighttime.cluster.local import inventory
 from lighttime.cluster.local.inventory import read_commit_extents
 from lighttime.cluster.local.process_lock import is_process_alive
 from lighttime.cluster.local.store_moves import demote_stores
 from lighttime.cluster.manifest import read_manifest
-from lighttime.cluster.placement.commit_extents import describe_outdated_store
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.plan.errors import InputError
@@ -137,19 +135,6 @@ def test_restored_store_continues_from_a_rebooted_mirror_that_lacks_only_unconfi
     cluster.start_daemons("b")
     cluster.submit_bundle("last")
     cluster.check_bundles()
-
-
-def test_commits_during_the_reading_of_live_replicas_are_no_sign_of_a_restore(cluster):
-    def read_before_commit(directory, read_history=inventory._read_history):
-        history = read_history(directory)
-        cluster.submit_bundle(f"during{len(cluster.names)}")
-        return history
-
-    cluster.start_run("ab")
-    with patch.object(inventory, "_read_history", read_before_commit):
-        extents = {name: read_commit_extents(get_host(cluster, name).state, 0) for name in "ab"}
-    layout = read_manifest(cluster.run_directory).layout
-    assert describe_outdated_store(layout, {}, extents) == ""
 
 
 def test_second_restore_is_detected(cluster, tmp_path):

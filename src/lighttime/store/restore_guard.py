@@ -82,10 +82,11 @@ class RestoreGuard:
             return epoch, term, sequence
         return None
 
-    def read_lost_sequence(self) -> int:
-        return read_watermark(self._lost_frame_path).sequence
+    def read_acknowledged_sequence(self, history: History) -> int:
+        lost_sequence = read_watermark(self._lost_frame_path).sequence
+        return select_acknowledged_sequence(history, self._read_retained_sequence(), lost_sequence)
 
-    def read_retained_sequence(self) -> int:
+    def _read_retained_sequence(self) -> int:
         with suppress(FileNotFoundError, struct.error):
             data = self._retained_path.read_bytes()
             return int(_ACKNOWLEDGED_SEQUENCE.unpack_from(data, _RETAINED_VERSION.size)[0])
@@ -102,8 +103,7 @@ class RestoreGuard:
         state = classify_replica(state, version, is_restored or self.is_disk_old())
         if state.is_suspect and (is_restored or version is not None) and state.history.sequence:
             self.mark_disk()
-        retained, lost = self.read_retained_sequence(), self.read_lost_sequence()
-        sequence = select_acknowledged_sequence(state.history, retained, lost)
+        sequence = self.read_acknowledged_sequence(state.history)
         if sequence > state.history.sequence:
             raise_watermark(self._lost_frame_path, FrameId(sequence))
         return replace(state, acknowledged_sequence=sequence)

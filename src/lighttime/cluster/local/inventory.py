@@ -19,7 +19,7 @@ from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.layout import CURRENT_NAME, get_watermark_path, has_files, read_active_segment
 from lighttime.store.log_format import Frame
 from lighttime.store.quorum import ReplicaState
-from lighttime.store.restore_guard import is_behind, is_suspect, select_acknowledged_sequence
+from lighttime.store.restore_guard import is_behind, is_suspect
 from lighttime.store.watermark import read_watermark
 
 
@@ -103,26 +103,21 @@ def read_commit_extents(
         )
         extents.acknowledged[node] = max(map(_read_watermark_sequence, paths))
         guards = (create_guard(state, node, is_mirror=is_mirror) for is_mirror in (False, True))
-        sequences = (
-            max(item.read_retained_sequence(), item.read_lost_sequence()) for item in guards
-        )
+        sequences = (item.read_acknowledged_sequence(History()) for item in guards)
         extents.retained_sequences[node] = max(sequences)
     for directory, identity in _list_replicas(state, assignment):
         node, is_mirror = identity.node, directory.parent == state.mirror_directory
         if node not in extents.acknowledged or identity.epoch < min_epoch:
             continue
-        # Read before a live log, these never exceed it. The marker precedes a catch-up.
+        # The version never exceeds the log, and the marker precedes a catch-up.
         guard = create_guard(state, node, is_mirror=is_mirror)
         version, retained_version = guard.read_version(), guard.read_retained_version()
-        retained_sequence = guard.read_retained_sequence()
         if not (history := _read_history(directory)).sequence:
             continue
         is_restored = is_behind(history, retained_version)
         is_old = is_suspect(history, version, is_restored or guard.is_disk_old())
         replica = ReplicaState(history, identity.epoch, identity.host, not is_mirror, is_old)
-        lost_sequence = guard.read_lost_sequence()
-        sequence = select_acknowledged_sequence(history, retained_sequence, lost_sequence)
-        replica = replace(replica, acknowledged_sequence=sequence)
+        replica = replace(replica, acknowledged_sequence=guard.read_acknowledged_sequence(history))
         extents.replicas.setdefault(node, []).append(replica)
         if version is None:
             extents.unverified_nodes.add(node)
