@@ -53,8 +53,10 @@ class FaultyModel(SampleModel):
         if sample.seed == 1 and len(self.list_pids()) < self.fault_count:
             with self.pid_path.open("a") as file:
                 print(os.getpid(), file=file)
-            for pid in [os.getppid()] * self.signals_parent + [os.getpid()]:
-                os.kill(pid, self.signal_number)
+            # The fork server leads the process group. Once it has died, the parent is init.
+            if self.signals_parent and (parent_pid := os.getppid()) == os.getpgrp():
+                os.kill(parent_pid, self.signal_number)
+            os.kill(os.getpid(), self.signal_number)
         return super().build_scenario(sample)
 
     def list_pids(self):
