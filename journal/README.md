@@ -45,6 +45,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [fixed-width-records](fixed-width-records.md) | Fixed-width store records |
 | [flight-software-exports](flight-software-exports.md) | Exports to ION and HDTN |
 | [fork-deadlock](fork-deadlock.md) | A deadlock after a scripted crash |
+| [full-relays](full-relays.md) | Detours among full relays |
 | [global-checkpoints](global-checkpoints.md) | Global checkpoints |
 | [green-delivery](green-delivery.md) | Lost best-effort bytes are not delivered |
 | [handovers](handovers.md) | Partial custody and selective resending |
@@ -67,6 +68,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [minimal-remedies](minimal-remedies.md) | Minimal remedies |
 | [mirroring](mirroring.md) | Mirroring |
 | [node-memory](node-memory.md) | Memory and cold wake-ups of 1,000 processes |
+| [node-pauses](node-pauses.md) | Pauses of single nodes |
 | [one-planner](one-planner.md) | One planning rule |
 | [page-scope](page-scope.md) | A page shows what happened |
 | [pass-search](pass-search.md) | Which passes to request, and which to release |
