@@ -1,7 +1,7 @@
 """Wall-clock error of the deep-space delays of a paced run, by default of Halcyon.
 
     python benchmarks/paced_delay.py [--speed 60] [--seconds 180] [--scenario PATH] [--kill]
-        [--watch] [RUN OPTIONS]
+        [--watch] [--drain-delays 7] [RUN OPTIONS]
 
 This process is the outside observer. It times expedited probes across open deep-space hops with its
 own clock, from the call of `submit` to the return of `receive`, and compares that with the planned
@@ -9,9 +9,14 @@ light time. The error therefore includes admission, `processing_delay` and all f
 of the run's own summary follow. `--kill` kills the node with the most CPU time halfway through the
 probes, and times a submission to it. `--watch` runs `lighttime watch` meanwhile, and reads its page
 as a browser does.
+
+After the last probe, the script receives for `--drain-delays` times the plan's longest light time:
+100 s at the defaults if that is 14 minutes. A value of 3 gives the same observer percentiles, but
+counts the last retransmitted probes as missing.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import signal
@@ -27,7 +32,7 @@ import numpy as np
 from client_api import COMMAND, start_run
 
 from lighttime.analysis.summary import read_summary
-from lighttime.client import Client
+from lighttime.client import Client, StorageFullError
 from lighttime.cluster.launch.status import get_run_status
 from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.scenario.generators.halcyon import generate_halcyon
@@ -55,7 +60,7 @@ def send_probes(
     origin = time.monotonic() - plan_seconds / speed
     deep_space_rows = np.flatnonzero(contacts.delay >= MINUTE)
     starts, ends = contacts.start[deep_space_rows], contacts.end[deep_space_rows]
-    probes = []
+    probes, refused_count = [], 0
     while (elapsed := time.monotonic() - origin) < plan_seconds / speed + seconds:
         rows = deep_space_rows[
             (starts <= elapsed * speed * SECOND)
@@ -68,10 +73,15 @@ def send_probes(
             destination = f"{plan.nodes[plan.link_destination[link]].name}:{PROBE_SERVICE}"
             payload = str(len(probes)).encode()
             start_time = time.monotonic()
-            client.submit(source, destination, payload, priority="expedited")
-            latency = time.monotonic() - start_time
-            probes.append((start_time, contacts.delay[row] / SECOND / speed, latency))
+            try:
+                client.submit(source, destination, payload, priority="expedited")
+            except StorageFullError:
+                refused_count += 1
+            else:
+                latency = time.monotonic() - start_time
+                probes.append((start_time, contacts.delay[row] / SECOND / speed, latency))
         time.sleep(PROBE_INTERVAL_SECONDS)
+    print(f"probes: {len(probes)} accepted, {refused_count} refused by a full node", flush=True)
     return probes
 
 
@@ -97,7 +107,8 @@ def kill_busiest_node(client: Client, delay_seconds: float) -> None:
     node = max(nodes, key=lambda node: read_cpu_ticks(node.pid))
     os.kill(node.pid, signal.SIGKILL)
     start_time = time.monotonic()
-    client.submit(node.name, node.name, b"")
+    with contextlib.suppress(StorageFullError):  # a refusal is an answer too
+        client.submit(node.name, node.name, b"")
     print(f"{node.name} was killed, and answered after {time.monotonic() - start_time:.2f} s")
 
 
@@ -136,12 +147,13 @@ def report_delays(directory: Path, options: argparse.Namespace, run_options: lis
     plan = scenario.plan
     links = plan.contacts.link[plan.contacts.delay >= MINUTE]
     nodes = [plan.nodes[index] for index in np.unique(plan.link_destination[links])]
-    max_delay = int(plan.contacts.delay.max()) / SECOND / speed
+    drain_seconds = options.drain_delays * int(plan.contacts.delay.max()) / SECOND / speed
+    print(f"after the start: {seconds:.0f} s of probes, {drain_seconds:.0f} s to drain", flush=True)
     with (
         start_run(directory, scenario, speed, run_options) as client,
         ThreadPoolExecutor(len(nodes) + 2) as pool,
     ):
-        deadline = time.monotonic() + seconds + DRAIN_DELAY_COUNT * max_delay
+        deadline = time.monotonic() + seconds + drain_seconds
         futures = [pool.submit(receive_probes, client, node.name, deadline) for node in nodes]
         kill = pool.submit(kill_busiest_node, client, seconds / 2) if options.kill else None
         watch = pool.submit(watch_page, directory / "run", deadline) if options.watch else None
@@ -164,6 +176,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--speed", type=int, default=60)
     parser.add_argument("--seconds", type=float, default=180, help="wall time with probes")
+    parser.add_argument("--drain-delays", type=float, default=DRAIN_DELAY_COUNT)
     parser.add_argument("--scenario", type=Path)
     parser.add_argument("--kill", action="store_true")
     parser.add_argument("--watch", action="store_true")
