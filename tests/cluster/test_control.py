@@ -160,6 +160,17 @@ def test_the_hold_of_a_command_that_is_killed_during_its_withdrawal_ends(run):
     wait_for_status(run.directory, "running", lambda s: s.plan_time_s > plan_time_s + 50)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/open-abandoned-hold.md")
+def test_the_hold_of_a_suspended_command_ends(run):
+    (host,) = find_local_hosts(run.directory)
+    with hold_file_lock(host.state.command_lock_path):
+        CommandPublisher(host.state).hold_clock(())
+        assert read_command_log(run.directory).hold_time is not None
+        time.sleep(4)  # the documented limit for a killed command is 3 s
+        if read_command_log(run.directory).hold_time is not None:
+            raise TimeoutError("the hold has not ended after 4 s")
+
+
 def test_an_earlier_speed_does_not_delay_a_change(tmp_path):
     with start_live_run(tmp_path, make_chain_scenario(), speed=100) as run:
         run.wait_for_nodes("rover", "relay", "earth")

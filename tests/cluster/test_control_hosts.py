@@ -146,6 +146,23 @@ def test_the_launcher_ends_a_hold_if_the_majority_needs_the_run_directory(testbe
     cluster.check_bundles()
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/open-abandoned-hold.md")
+def test_a_hold_ends_without_a_launcher_if_the_majority_needs_the_run_directory(
+    testbed, monkeypatch
+):
+    cluster = Cluster(testbed)
+    cluster.has_mirrors = False
+    cluster.start_run("ab")
+    wait_for_status(cluster.run_directory, "running")
+    cluster.launcher.kill()
+    cluster.daemons["b"].cut_power()
+    abandon_pause(cluster.run_directory, monkeypatch, Accept)
+    assert read_host_log(cluster.daemons["a"]).hold_time
+    time.sleep(5)  # the documented limit is 3 s
+    if read_host_log(cluster.daemons["a"]).hold_time is not None:
+        raise TimeoutError("the hold has not ended after 5 s")
+
+
 def test_a_restore_of_the_command_log_does_not_extend_a_hold(testbed, monkeypatch):
     cluster = Cluster(testbed)
     cluster.start_run("ab")

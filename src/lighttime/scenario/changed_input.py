@@ -5,12 +5,13 @@ A copy omits the nodes, flows, contact columns and first routing tables that the
 has, so that node processes continue to share them (journal/live-changes.md).
 """
 
+import errno
 import fcntl
 import shutil
 import subprocess
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from pathlib import Path
 from typing import Final
@@ -24,8 +25,11 @@ from lighttime.plan.model import Flow, IntArray, Node
 from lighttime.scenario.commands import COMMAND_LOG_PATH, Command, read_commands
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import CHECKSUMS_NAME, load_run_config, save_run_config
+from lighttime.store.errors import DiskFullError
+from lighttime.store.file_io import create_entry
 
 CHANGED_INPUTS_PATH: Final = COMMAND_LOG_PATH.with_name("inputs")
+DISK_FULL_EXIT_STATUS: Final = errno.ENOSPC  # of a builder whose wait for space has timed out
 
 
 def select_apply_commands(commands: Iterable[Command]) -> list[Command]:
@@ -119,7 +123,10 @@ class ChangedInputs:
         """Return the input after `changes`. Unless it is saved, this builds and saves it."""
         if run_config := self.find_input(changes, is_verified=is_verified):
             return run_config
-        with self._hold_lock("builder.lock"):  # all nodes of a host may start without the input
+        with ExitStack() as stack:  # all nodes of a host may start without the input
+            create_entry(
+                self.directory, lambda _: stack.enter_context(self._hold_lock("builder.lock"))
+            )
             return self.find_input(changes) or self.run_builder(changes)
 
     def save_input(self, changes: Sequence[str], build_input: Callable[[], RunConfig]) -> None:
@@ -146,6 +153,8 @@ class ChangedInputs:
         )
         message = builder.stderr.decode(errors="replace").strip()
         if (run_config := self.find_input(changes)) is None:
+            if builder.returncode == DISK_FULL_EXIT_STATUS:
+                raise DiskFullError(message.splitlines()[-1])
             reason = message or f"exit status {builder.returncode}"
             path = self._get_input_directory(changes)
             raise InputError(f"{path}: cannot build the run's changed input: {reason}")

@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -12,10 +13,12 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import describe_error
 from lighttime.scenario.branches import insert_scripted_change
 from lighttime.scenario.change_types import Change
-from lighttime.scenario.changed_input import ChangedInputs
+from lighttime.scenario.changed_input import DISK_FULL_EXIT_STATUS, ChangedInputs
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import RunConfig
+from lighttime.store.errors import DiskFullError
+from lighttime.store.file_io import create_entry
 
 
 def encode_change(change: Change) -> str:
@@ -61,11 +64,15 @@ def build_changed_input(inputs: ChangedInputs, changes: Sequence[str]) -> RunCon
 
 
 def main() -> None:
-    """The process of `ChangedInputs.run_builder`."""
+    """The process of `ChangedInputs.run_builder`. On a full disk, it waits for free space."""
     changes = msgspec.json.decode(sys.stdin.buffer.read(), type=list[str])
     try:
         inputs = ChangedInputs(Path())
-        inputs.save_input(changes, lambda: build_changed_input(inputs, changes))
+        build_input = cache(lambda: build_changed_input(inputs, changes))
+        create_entry(inputs.directory, lambda _: inputs.save_input(changes, build_input))
+    except DiskFullError as error:
+        print(error, file=sys.stderr)
+        sys.exit(DISK_FULL_EXIT_STATUS)
     except (InputError, OSError) as error:
         sys.exit(describe_error(error))
 

@@ -5,6 +5,7 @@ import os
 import threading
 from functools import cache
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, Final
 
 import msgspec
@@ -188,7 +189,9 @@ def save_run_config(run_config: RunConfig, directory: Path, base: RunConfig | No
     checksums = {_MANIFEST_NAME: xxh3_128(encoded).hexdigest()}
     for name, array in arrays.items():
         path = directory / f"{name}.npy"
-        np.save(path, array, allow_pickle=False)
+        with path.open("wb") as file:
+            # Given a real file, NumPy reports a partial write without its `errno`, such as ENOSPC.
+            np.save(SimpleNamespace(write=file.write), array, allow_pickle=False)
         checksums[path.name] = _compute_checksum(path)
     (directory / CHECKSUMS_NAME).write_bytes(msgspec.json.encode(checksums))
     # Clients read the manifest as soon as it exists.
