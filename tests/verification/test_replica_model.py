@@ -245,6 +245,11 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         SCHEDULES["detected rollback"],
         SCHEDULES["continuous voters"],
         (TWO_NODES, RESTART_WITHOUT_MIRROR),
+        (
+            TWO_NODES,
+            "run; back_up a; crash a +0; erase_mirrors b x +0; pause a Read; restore a +0; "
+            "resume run abc; unpause",
+        ),
         (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
         (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; boot a; resume run ab"),
         (TWO_NODES, SECOND_RESTORE),
