@@ -1,5 +1,7 @@
 """Delivery by `balanced` where lifetimes or storage bind."""
 
+from itertools import pairwise
+
 import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
@@ -169,3 +171,31 @@ def test_short_outage_strands_no_bulk_bundle_behind_a_small_relay(bulk_count):
         payload_mode="virtual",
     )
     assert run_and_audit(run_config).delivered == bulk_count + 8
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/waiting-skips-detour-passes.md")
+def test_hub_after_four_hops_uses_every_detour_pass_beside_a_degraded_relay():
+    """`hub` stores 13 bundles, so its queue understates the backlog that needs `detour`."""
+    end = 86_400
+    contacts = []
+    for hop in pairwise(["source", "a", "b", "c", "hub", "relay"]):
+        contacts += make_bidirectional_contacts(*hop, 0, end, 1e6, 0.01)
+    for node in ("relay", "detour"):
+        contacts += make_bidirectional_contacts(node, "earth", 0, end, 256e3, 1200)
+    for start in range(2800, end - 600, 3600):
+        contacts += make_bidirectional_contacts("hub", "detour", start, start + 600, 256e3, 0.01)
+    flows = [
+        make_flow("source", "earth", size=50_000, count=80),
+        make_flow("source", "earth", size=50_000, count=240, start=16_000),
+    ]
+    run_config = make_run_config(
+        contacts,
+        flows,
+        faults=[make_fault("relay", "earth", rate=1000)],
+        storage={"hub": 700_000, "relay": 1_000_000, "detour": 1_200_000},
+        end=end,
+        payload_mode="virtual",
+    )
+    summary = audit_ledgers(run_config, run_in_process(run_config))
+    assert not summary.violations
+    assert summary.bundles.delivered == 320
