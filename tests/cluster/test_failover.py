@@ -59,6 +59,17 @@ if "host" in sys.orig_argv and any(item.endswith("/b") for item in sys.orig_argv
             raise OSError("an injected fault")
     VotingHost.install_assignment = install_assignment
 """
+# While the file `<daemon directory>.blocked` exists, the daemon's heartbeat requests fail.
+BLOCKED_HEARTBEATS = """
+import os, sys
+if "host" in sys.orig_argv:
+    from lighttime.cluster.remote.remote_host import RemoteHost
+    def exchange_heartbeat(self, *arguments, call=RemoteHost.exchange_heartbeat):
+        if any(os.path.exists(item + ".blocked") for item in sys.orig_argv):
+            raise OSError("an injected fault")
+        return call(self, *arguments)
+    RemoteHost.exchange_heartbeat = exchange_heartbeat
+"""
 
 
 @pytest.fixture
@@ -244,6 +255,55 @@ def test_a_paused_host_is_fenced_and_gets_its_nodes_back(cluster, monkeypatch):
     cluster.submit_bundle("after")
     cluster.testbed.expected_exception = "FencedError"
     cluster.check_bundles()
+
+
+def test_two_hosts_survive_a_partition_that_ends_later_in_one_direction(cluster, customize_python):
+    """Meanwhile one host answers, and its heartbeat still lists the other as silent."""
+    customize_python(BLOCKED_HEARTBEATS)
+    cluster.start_run("ab")
+    cluster.launcher.kill()
+    name = get_run_status(cluster.run_directory).nodes[0].host
+    daemons = [cluster.daemons[item] for item in (name, *set("ab") - {name})]
+    paths = [daemon.directory.with_suffix(".blocked") for daemon in daemons]
+    for path in paths:
+        path.touch()
+    time.sleep(4)  # longer than FAILOVER_TIMEOUT
+    for path in paths:
+        path.unlink()
+        time.sleep(1)
+    time.sleep(3)
+    assert len(read_layout(daemons[0]).hosts) == 2
+    cluster.submit_bundle("after")
+    cluster.check_bundles()
+
+
+@pytest.fixture
+def single_daemon(cluster, customize_python):
+    """Return the daemon that remains of two after one direction has failed and recovered."""
+    customize_python(BLOCKED_HEARTBEATS)
+    cluster.start_run("ab")
+    cluster.launcher.kill()
+    name = get_run_status(cluster.run_directory).nodes[0].host
+    (other_name,) = set("ab") - {name}
+    path = cluster.daemons[other_name].directory.with_suffix(".blocked")
+    path.touch()
+    wait_for_hosts(cluster.run_directory, cluster.daemons[name], name)
+    path.unlink()
+    cluster.submit_bundle("during")
+    return cluster.daemons[name]
+
+
+def test_a_host_rejoins_a_single_host_once_a_launcher_attaches(cluster, single_daemon):
+    cluster.start_resume("")
+    wait_for_hosts(cluster.run_directory, single_daemon, "ab")
+    cluster.submit_bundle("after")
+    cluster.check_bundles()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/single-host-without-launcher.md")
+def test_a_host_rejoins_a_single_host_without_a_launcher(single_daemon):
+    time.sleep(9)  # three times FAILOVER_TIMEOUT
+    assert len(read_layout(single_daemon).hosts) == 2
 
 
 def test_a_minority_stops_serving_and_a_stop_reports_what_is_unknown(cluster):

@@ -222,7 +222,7 @@ class Failover:
         self._lease_time = time.monotonic()
         self._retry_time = 0.0
         # Values of `FailureDetector.observed_time`: since when the condition has held.
-        self._inactive_time = self._due_time = math.inf
+        self._inactive_time = self._due_time = self._single_host_time = math.inf
         self._thread = threading.Thread(target=self._watch_hosts, daemon=True)
         self._thread.start()
 
@@ -297,7 +297,7 @@ class Failover:
             detector = FailureDetector(layout, self._key, state.name, self.get_heartbeat)
             self._detector, self._lease_time = detector, time.monotonic()
         if previous is None or previous.layout.epoch != layout.epoch:
-            self._inactive_time = self._due_time = math.inf
+            self._inactive_time = self._due_time = self._single_host_time = math.inf
             self._retry_time, self.problem = 0.0, ""
         detector.advance_time()
         heartbeats = detector.get_heartbeats() | {state.name: self.get_heartbeat()}
@@ -322,8 +322,11 @@ class Failover:
             voter_names = {state.name, *detector.list_supporters(layout, min_time)}
             is_due = not detector.list_silent_hosts().isdisjoint(h.name for h in layout.hosts)
             self.problem = rules.describe_minority(layout, voter_names) if is_due else ""
+            self._single_host_time = math.inf
             return []
         hosts = rules.select_hosts(layout, heartbeats)
+        is_single_host = sum(host in hosts for host in layout.hosts) == 1 < len(layout.hosts)
+        self._single_host_time = min(now, self._single_host_time) if is_single_host else math.inf
         names = [host.name for host in hosts]
         is_active = all(
             heartbeats[name].active_epoch_id == layout.epoch_id
@@ -339,6 +342,11 @@ class Failover:
         # The sites take turns, so that they rarely compete. A launcher is last.
         names += [state.name] if self._site.run_directory else []
         if state.name not in names or detector.is_other_proposing():
+            return []
+        # Only a launcher can add hosts to a single one. A daemon needs a removed host's vote, so
+        # that host answers, and its `silent_names` may be left from a partition that has ended.
+        is_recent = is_single_host and now < self._single_host_time + detector.timeout_s
+        if is_recent and not self._site.run_directory:
             return []
         delay = (1 + _RANK_DELAY * names.index(state.name)) * detector.interval_s
         return hosts if now >= self._due_time + delay else []
