@@ -1,5 +1,8 @@
 # Detours among full relays
 
+**Result.** The waiting rule below is [rejected](experiments/wait_for_full_relay.patch): on 12 of 246 small plans that had delivered everything, it
+[lost up to 27%](bugs/waiting-skips-detour-passes.md). Only the cheaper selection of products is kept, so these runs are still slow.
+
 **Problem.** Six hours of a 1,000-node `mars-relay` (seed 504) take about 38 s. With twice the load or half the stores, they were unfinished after 170 s;
 0.3.0 took 108 s with twice the load. The [congested suite](congested-plans.md) had not shown it, and 200 nodes show it only with both changes together.
 

@@ -91,3 +91,28 @@ Seed 412, one run on the idle VM: 679 s and 5,326 CPU seconds for 67.5 million b
 
 The [chain of dependent events](critical-path.md) binds: about 350 s of it are events, and the rest is their reads, sends and grants. The extrapolation
 of 580 s was from a seed with ten nodes, and this one has more bundles.
+
+## After the checkpoint's writer limit and cheaper events (7eb5f9bb)
+
+One run each on the idle VM. At 4142f118, the `multihomed` week took 421 s and 15.4 GB, because [all nodes wrote their checkpoint at once](node-memory.md).
+These were different VMs of one type, and six hours gained only 8% to 12% in alternating runs, so part of each difference is the machine.
+
+| Seed | Wall, s | Started; replayed, s | Cores: user, kernel, idle | Busiest node, s | Grants, millions; µs each | Memory: median, peak, GB |
+|---|---|---|---|---|---|---|
+| `multihomed`, 301 | 355 | 8.8; 327 | 52%, 17%, 31% | 146 | 35.6; 171 | 9.0, 11.4 (in the audit) |
+| `mars-relay`, 511 | 376 | 11.1; 358 | 49%, 12%, 39% | 197 | 24.5; 234 | 10.6, 12.3 |
+| `constellation`, 511 | 474 | 12.7; 426 | 63%, 18%, 18% | 80 | 51.2; 192 | 15.7, 18.3 |
+| `solar-system`, 511 | 329 | 10.2; 308 | 54%, 15%, 31% | 91 | 29.5; 190 | 8.3, 9.7 |
+| `stress`, 515 | 104 | 7.2; 97 | 37%, 13%, 50% | 37 | 8.7; 147 | 5.6, 6.4 |
+| `imaging`, 512 | 148 | 5.5; 143 | 28%, 6%, 66% | 106 | 6.1; 206 | 1.3, 3.2 |
+| `campaign`, 512 | 525 | 8.8; 514 | 23%, 2%, 75% | 481, with polling | 26.9; 113 | 1.7, 7.3 |
+
+0.3.0 took 508 s for that `multihomed` week, so the ratio is 0.70, and the target of 0.5 is missed. The chain of dependent events limits it to about 212 s.
+`constellation` is bound by its CPU time, which alone is 370 s on 32 cores; the others by their hubs. A `multihomed` day with real payloads takes 145 s against a target of 102.
+
+| Other comparisons, one run unless stated | 0.3.0 | 0.4.0 | Now |
+|---|---|---|---|
+| CCSDS Mars (5bde3e05), median of three alternating | 48.7 s | Unfinished after 200 s | 30.7 s |
+| Six `multihomed` hours: twice the load; half the stores; a root down (5bde3e05) | 36; 28; 58 s | 161; 121 s; stopped | 30; 25; 44 s, with the same bytes |
+| Six `mars-relay` hours with twice the load (5bde3e05) | 108 s | Unfinished after 170 s | [Unfinished after 170 s](full-relays.md) |
+| Half a day of 40 `imaging` nodes with bundles of 1 MB (360a46b7) | | 47.9 s | 12.2 s |

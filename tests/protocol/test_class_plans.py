@@ -356,36 +356,3 @@ def test_backlog_for_a_later_quota_may_take_an_idle_link(spare_volume, full_time
     allocations = list_allocations(ClassPlanner(run_config, SOURCE, SINK).add_bundles(5))
     assert [item.route.next_hop for item in allocations] == expected
     assert [item.is_excess for item in allocations] == [hop == FAST for hop in expected]
-
-
-@pytest.mark.parametrize(
-    ("options", "detour_end", "detour_rate", "has_detour"),
-    [
-        pytest.param({}, 50_000, 10**6, False, id="waits"),
-        pytest.param({"depth": 3}, 50_000, 10**6, True, id="few hops"),
-        pytest.param({"priority": EXPEDITED}, 50_000, 10**6, True, id="expedited"),
-        pytest.param({"expiry": 7000 * SECOND}, 50_000, 10**6, True, id="little slack"),
-        pytest.param({"storage": 150_000}, 50_000, 10**6, True, id="filling source"),
-        pytest.param({}, 3000, 10**6, True, id="last detour"),
-        pytest.param({}, 3620, 8000, True, id="later detour too small"),
-    ],
-)
-def test_bundles_that_took_many_hops_wait_for_a_full_neighbor_while_a_detour_remains(
-    options, detour_end, detour_rate, has_detour
-):
-    """The neighbor is presumed full until 3600 s."""
-    contacts = [
-        ("source", "fast", 0, 50_000),
-        ("fast", "sink", 0, 50_000),
-        ("source", "slow", 500, detour_end, detour_rate),
-        ("slow", "sink", 0, 50_000),
-    ]
-    options = {"depth": 4, "expiry": 40_000 * SECOND} | options
-    storage = {"source": options.pop("storage", 10**6)}
-    sample, planner = (create_planner(contacts, now=SECOND, storage=storage) for _ in range(2))
-    planner.get_state(FAST).full_classes.add(sample.add_bundles(**options).holding.traffic_class)
-    bundles = planner.add_bundles(5, **options)
-    assert set(count_allocated(bundles)) == ({FAST, SLOW} if has_detour else {FAST})
-    if not has_detour:
-        planner.advance_clock(20_000 * SECOND)
-        assert set(count_allocated(bundles)) == {FAST, SLOW}

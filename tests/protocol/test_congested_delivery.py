@@ -173,7 +173,6 @@ def test_short_outage_strands_no_bulk_bundle_behind_a_small_relay(bulk_count):
     assert run_and_audit(run_config).delivered == bulk_count + 8
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/waiting-skips-detour-passes.md")
 def test_hub_after_four_hops_uses_every_detour_pass_beside_a_degraded_relay():
     """`hub` stores 13 bundles, so its queue understates the backlog that needs `detour`."""
     end = 86_400

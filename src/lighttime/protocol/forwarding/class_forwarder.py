@@ -25,7 +25,6 @@ from lighttime.ledger.schema import (
     STATE_QUEUED,
 )
 from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
-from lighttime.protocol.custody.classes import SOURCE_CLASS
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.delivery import Delivery
@@ -51,7 +50,6 @@ from lighttime.protocol.timers import Timer, round_up
 
 _MAX_DEFERRED_SIZE: Final = 256_000  # of one range; more could leave a link idle
 _MIN_PRUNE_COUNT: Final = 64
-_SOURCE_DIVISOR: Final = 4  # a node whose submissions take 1/n of its store may have to refuse more
 _MAX_ESTIMATE_COUNT: Final = 4096  # a hub reviews the interrupted blocks of all its classes
 
 
@@ -502,8 +500,6 @@ class ClassForwarder(Forwarder):
         self._release_plan(queue)
         self._release_emptied_queues()
         plan = ClassPlan(router, now, queue, queue.visited, queue.may_return)
-        budget = self._custodian.budget
-        plan.needs_storage = budget.get_usage(SOURCE_CLASS) > budget.capacity // _SOURCE_DIVISOR
         plan.allocate_routes(queue.searched_route if now < queue.route_expiry else None)
         for bundle_range in plan.unroutable:
             if had_route:

@@ -33,8 +33,6 @@ _LIGHT_SHARE_DIVISOR: Final = 8
 # A backlog may grow by 1/n before it is divided again.
 _GROWTH_DIVISOR: Final = 8
 _FULL_NEIGHBOR_PERIOD: Final = 30 * MINUTE
-# From this custody depth on, a bundle with ample time takes no detour around a full neighbor.
-_MIN_WAITING_DEPTH: Final = 4
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
@@ -103,7 +101,6 @@ class ClassPlan:
         self.is_complete = False  # the last allocation has the end of the queue
         self.is_truncated = False
         self.has_reused_route = False
-        self.needs_storage = False  # for the node's own submissions; set by the caller
         self._offset = 0  # the bytes of the queue that are allocated or skipped
         self._airtime = 0
         self._may_search = True
@@ -124,7 +121,7 @@ class ClassPlan:
         route_count = 0
         while route is not None:
             self._allocate_route(route)
-            if self._offset >= queue.size or self._can_defer_detours(route):
+            if self._offset >= queue.size:
                 break
             route_count += 1
             if route_count % _MAX_ROUTE_COUNT == 0:
@@ -477,28 +474,6 @@ class ClassPlan:
         self.finder.ready_times[get_node_key(route.next_hop)] = hold_end
         self.finder.basis = BASIS_NEIGHBOR_FULL
         self.valid_until = hold_end
-
-    def _can_defer_detours(self, route: Route) -> bool:
-        """Return whether the queue only waits for the next hop of `route`, which is full.
-
-        If the bottleneck lies beyond several full relays, each detour ends at another of them
-        (journal/full-relays.md). After the wait, one detour must still carry the whole queue, and
-        arrive in the first half of the head's time.
-        """
-        queue, finder = self._queue, self.finder
-        head = queue.get_head()
-        if (
-            route.next_hop not in self.full_hops
-            or head.depth < _MIN_WAITING_DEPTH
-            or finder.priority == EXPEDITED
-            or self.needs_storage
-        ):
-            return False
-        creation_time = head.expiry - head.holding.lifetime
-        end = min(head.get_due_time(), self._router.plan_end)
-        deadline = creation_time + (end - creation_time) // 2
-        charge = head.holding.charge
-        return finder.has_detour(self.full_hops, self.valid_until, queue.size, charge, deadline)
 
     def _can_await_credit(self, route: Route, expiry: int) -> bool:
         """Return whether `route` needs no booking, because it only backs up a full neighbor.

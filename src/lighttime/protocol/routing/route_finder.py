@@ -212,27 +212,6 @@ class RouteFinder:
                 return route
         return earliest
 
-    def has_detour(
-        self, excluded_nodes: list[int], time: int, size: int, charge: int, deadline: int
-    ) -> bool:
-        """Return whether `size` bytes that leave from `time` on arrive without `excluded_nodes`."""
-        ready_times = self.ready_times.copy()
-        for node in excluded_nodes:
-            ready_times[get_node_key(node)] = NEVER
-        arrival, _ = self.router.search.find_route(
-            self.router.node,
-            self.destination,
-            time,
-            size,
-            charge,
-            self._link_mask,
-            ready_times,
-            self.get_hop_cost(),
-            deadline,
-            time - self.now,
-        )
-        return arrival < NEVER
-
     def find_arrival(self, node: int, time: int, size: int, charge: int, deadline: int) -> int:
         """Return the arrival from `node` at `time`, without any backlog or failure."""
         return self.find_windows(node, time, size, charge, deadline)[0]
