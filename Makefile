@@ -12,6 +12,7 @@ SOURCE_TESTS := tests/ltp tests/store $(patsubst %,tests/%.py,analysis/test_audi
 	cluster/test_payload_evidence protocol/test_agent_pair protocol/test_class_plans \
 	protocol/test_range_queue report/test_causes solvers/test_quotas verification/test_call_graph \
 	verification/test_fault_simulation emulator/test_tentative_releases)
+SOURCE_CASES := tests/cluster/test_control.py::test_no_admission_time_exceeds_the_time_of_a_hold
 
 .PHONY: install install-dev demo test test-fast test-lowest lint
 
@@ -38,8 +39,8 @@ demo: install
 	$(BIN)/lighttime report $(DEMO)/run
 
 test: $(VENV)/.installed-dev install
-	$(PYTEST) $(addprefix --ignore=,$(SOURCE_TESTS))
-	$(FROM_SOURCE) $(PYTEST) $(SOURCE_TESTS)
+	$(PYTEST) $(addprefix --ignore=,$(SOURCE_TESTS)) $(addprefix --deselect=,$(SOURCE_CASES))
+	$(FROM_SOURCE) $(PYTEST) $(SOURCE_TESTS) $(SOURCE_CASES)
 
 # Runs on the source tree, so an edit needs no new installation. `TESTS=tests` selects all tests.
 test-fast: TESTS := $(addprefix tests/,ledger ltp plan protocol scenario solvers store)
