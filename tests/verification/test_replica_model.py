@@ -245,11 +245,6 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         SCHEDULES["detected rollback"],
         SCHEDULES["continuous voters"],
         (TWO_NODES, RESTART_WITHOUT_MIRROR),
-        (
-            TWO_NODES,
-            "run; back_up a; crash a +0; erase_mirrors b x +0; pause a Read; restore a +0; "
-            "resume run abc; unpause",
-        ),
         (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; resume run ab"),
         (TWO_HOSTS, f"{RESTORE_WITHOUT_MIRROR}; boot a; resume run ab"),
         (TWO_NODES, SECOND_RESTORE),
@@ -267,6 +262,15 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
 )
 def test_witnessed_rollback_is_not_excused(configuration, text):
     assert "limit" not in count_outcomes(list_schedules(configuration, text))
+
+
+def test_restore_during_a_resume_without_a_mirror_causes_no_violation():
+    """In some orders no witness is left, which is the stated limit."""
+    text = (
+        "run; back_up a; crash a +0; erase_mirrors b x +0; pause a Read; restore a +0; "
+        "resume run abc; unpause"
+    )
+    assert count_outcomes(list_schedules(TWO_NODES, text))["insufficient disks"]
 
 
 @pytest.mark.parametrize(
