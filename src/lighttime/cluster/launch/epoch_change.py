@@ -36,6 +36,7 @@ from lighttime.cluster.placement.epochs import (
 )
 from lighttime.cluster.placement.layout import (
     Layout,
+    list_omitted_hosts,
     restore_launcher_keys,
 )
 from lighttime.cluster.placement.shares import can_move_nodes
@@ -145,8 +146,12 @@ class _Proposal(EpochProposal):
 
     def _identify_epoch(self, next_layout: Layout) -> Layout:
         if hosts_file := self._hosts_file:
-            timeout = hosts_file.failover_timeout
-            next_layout = replace(next_layout, failover_timeout=timeout, lost_hosts=[])
+            next_layout = replace(
+                next_layout,
+                failover_timeout=hosts_file.failover_timeout,
+                lost_hosts=[],
+                retired_hosts=list_omitted_hosts(self._layout, hosts_file.hosts),
+            )
         return identify_epoch(self._run_directory, replace(next_layout, base_epoch_id=""))
 
     def _plan_layout(
@@ -273,7 +278,7 @@ class _Attempt:
             raise InputError(
                 f"{self._run_directory}: {problem or describe_outdated_directory(layout)}"
             )
-        layout = restore_launcher_keys(layout, [*manifest.layout.list_members(), *self._hosts])
+        layout = restore_launcher_keys(layout, [*manifest.layout.list_copy_holders(), *self._hosts])
         is_deployed = not (is_own or layout.base_epoch_id)
         self.manifest = replace(manifest, layout=layout, is_deployed=is_deployed)
 

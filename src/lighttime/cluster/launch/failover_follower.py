@@ -36,7 +36,7 @@ def list_failed_over_hosts(layout: Layout, statuses: list[HostStatus]) -> list[H
 def adopt_layout(manifest: Manifest, layout: Layout) -> Manifest:
     if manifest.closed_nodes or not layout.is_failover_of(manifest.layout):
         return manifest
-    layout = restore_launcher_keys(layout, manifest.layout.list_members())
+    layout = restore_launcher_keys(layout, manifest.layout.list_copy_holders())
     return replace(manifest, layout=layout, is_deployed=False, failure="")
 
 

@@ -1,6 +1,7 @@
 """Which host runs each node of a run, and which hosts hold its mirrors."""
 
 from collections import Counter
+from collections.abc import Callable
 from typing import Annotated, Final, Literal
 
 import msgspec
@@ -73,6 +74,7 @@ class Layout(msgspec.Struct, frozen=True):
     # Set only if a failover began this epoch: the `epoch_id` of the last that a command began.
     base_epoch_id: str = ""
     lost_hosts: list[HostEntry] = []  # removed by failovers; they rejoin once they answer
+    retired_hosts: list[HostEntry] = []  # omitted by `resume --hosts`; they never rejoin
     home_hosts: list[str] = []  # the name of each node's preferred host; empty means `node_hosts`
     commands: tuple[Command, ...] = ()  # that the voters chose in earlier epochs
     start_counts: list[int] = []  # `NodeStatus.start_count` when this epoch was proposed
@@ -85,6 +87,13 @@ class Layout(msgspec.Struct, frozen=True):
     def list_members(self) -> list[HostEntry]:
         """Return all hosts that a failover may use."""
         return [*self.hosts, *self.lost_hosts]
+
+    def list_copy_holders(self) -> list[HostEntry]:
+        """Return every host that may have a replica, a capture or evidence of a commit.
+
+        The result begins with `hosts`, so it has their indexes. The others need not answer.
+        """
+        return [*self.list_members(), *self.retired_hosts]
 
     def has_voters(self) -> bool:
         """Return whether `resume` needs a majority. An unpaced run can be recomputed instead."""
@@ -128,29 +137,42 @@ class Layout(msgspec.Struct, frozen=True):
         return f"node {self.node_names[node]}{location}"
 
 
+def _map_entries(layout: Layout, convert_entry: Callable[[HostEntry], HostEntry]) -> Layout:
+    return msgspec.structs.replace(
+        layout,
+        hosts=list(map(convert_entry, layout.hosts)),
+        lost_hosts=list(map(convert_entry, layout.lost_hosts)),
+        retired_hosts=list(map(convert_entry, layout.retired_hosts)),
+    )
+
+
 def strip_launcher_keys(layout: Layout) -> Layout:
     """Return `layout` as hosts store it, without weights and OpenSSH arguments."""
-    hosts, lost_hosts = (
-        [HostEntry(*host.get_identity()) for host in entries]
-        for entries in (layout.hosts, layout.lost_hosts)
-    )
-    return msgspec.structs.replace(layout, hosts=hosts, lost_hosts=lost_hosts)
+    return _map_entries(layout, lambda host: HostEntry(*host.get_identity()))
 
 
 def restore_launcher_keys(layout: Layout, entries: list[HostEntry]) -> Layout:
     """OpenSSH arguments are executed, so they come from `entries` and never from a daemon."""
     known = {entry.name: entry for entry in entries}
-    members = [
-        msgspec.structs.replace(
+    return _map_entries(
+        strip_launcher_keys(layout),
+        lambda host: msgspec.structs.replace(
             known.get(host.name, host),
             address=host.address,
             port=host.port,
             voter_only=host.voter_only,
-        )
-        for host in strip_launcher_keys(layout).list_members()
+        ),
+    )
+
+
+def list_omitted_hosts(layout: Layout, hosts: list[HostEntry]) -> list[HostEntry]:
+    """Return the copy holders of `layout` whose name and address no entry of `hosts` has."""
+    names, addresses = {h.name for h in hosts}, {(h.address, h.port) for h in hosts}
+    return [
+        host
+        for host in layout.list_copy_holders()
+        if host.name not in names and (host.address, host.port) not in addresses
     ]
-    count = len(layout.hosts)
-    return msgspec.structs.replace(layout, hosts=members[:count], lost_hosts=members[count:])
 
 
 class Origin(msgspec.Struct, frozen=True):
