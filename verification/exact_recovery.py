@@ -455,7 +455,7 @@ def compute_expected_results(scenario_directory, output_directory):
         testbed.run_command("run", scenario_directory, "--payload", "real", "--out", "real")
     real = read_result(output_directory / "real")
     differences = {key for key in virtual if real[key] != virtual[key]}
-    assert differences <= {"payload_mode", "record_count", "promises"}, differences
+    assert differences <= {"payload_mode", "promises"}, differences
     return {"virtual": virtual, "real": real}
 
 

@@ -1,5 +1,10 @@
 """Node processes really move and sync their payloads, and the audit fails if they move none."""
 
+import os
+import shutil
+import subprocess
+import sys
+
 import pytest
 
 from lighttime.client import Client
@@ -71,6 +76,59 @@ HostLink.add_to_batch = lambda link, data: add_to_batch(
 """
 FORGET_STREAMS = "payload_streams.StreamListener.find_stream = lambda *_: None"
 BREAK_STREAMS = "payload_streams.run_calls = lambda *_: -1"
+# `is_first_call` returns True once in a run, even if its processes restart.
+SINGLE_FAULT = """
+import errno, os, pathlib, socket
+from lighttime.emulator import payload_kernel, payload_mover, payload_streams
+from lighttime.transport import local_sockets
+def is_first_call():
+    try:
+        (pathlib.Path(__file__).parent / "injected").touch(exist_ok=False)
+    except FileExistsError:
+        return False
+    return True
+"""
+DELETE_SOCKET = """
+def connect_deleted_socket(path, timeout, connect={module}.connect_socket):
+    if is_first_call():
+        path.unlink()
+    return connect(path, timeout)
+{module}.connect_socket = connect_deleted_socket
+"""
+BREAK_FRAME_SOCKET = """
+def send_after_shutdown(connection, parts, send=local_sockets.Connection.send_parts):
+    if is_first_call():
+        connection._stream.shutdown(socket.SHUT_WR)
+    send(connection, parts)
+local_sockets._OutboundConnection.send_parts = send_after_shutdown
+"""
+END_STREAM = """
+def send_after_shutdown(stream, send=payload_streams.OutboundStream._send_next_frames):
+    if is_first_call():
+        stream._socket.shutdown(socket.SHUT_WR)
+    return send(stream)
+payload_streams.OutboundStream._send_next_frames = send_after_shutdown
+"""
+FAIL_CALL = """
+def write_failing_call(calls, kind, fd, *arguments, write=payload_mover._write_call):
+    write(calls, kind, -1 if kind == payload_kernel.{kind} and is_first_call() else fd, *arguments)
+payload_mover._write_call = write_failing_call
+"""
+FAIL_READS = """
+from lighttime.store.payload_buffer import PayloadBuffer
+payload_mover.MAX_NODE_COUNT = 0
+def raise_read_error(*_):
+    raise OSError(errno.EIO, "Input/output error")
+def read_failing_range(buffer, *arguments, read=PayloadBuffer.read_range):
+    saved = os.pread, os.preadv
+    if is_first_call():
+        os.pread = os.preadv = raise_read_error
+    try:
+        return read(buffer, *arguments)
+    finally:
+        os.pread, os.preadv = saved
+PayloadBuffer.read_range = read_failing_range
+"""
 # Keeps in synced/NODE/current what a power loss would leave of each store.
 COPY_SYNCED_FILES = """
 import os, pathlib
@@ -126,7 +184,6 @@ def test_run_whose_payloads_do_not_move_fails(testbed, customize_python, mutatio
         pytest.param(SEND_DESCRIPTORS, 2, id="descriptors through coordinators"),
         pytest.param(FORWARD_DESCRIPTORS, 2, id="forward descriptors"),
         pytest.param(FORGET_STREAMS, 0, id="forget streams"),
-        pytest.param(BREAK_STREAMS, 0, id="break streams"),
     ],
 )
 def test_restart_explains_no_later_loss(testbed, customize_python, mutation, host_count):
@@ -139,6 +196,54 @@ def test_restart_explains_no_later_loss(testbed, customize_python, mutation, hos
     violations = read_summary(testbed.directory / "run")["violations"]
     expected_checks = ["delivery.regenerated"] if mutation else []
     assert [violation["check"] for violation in violations] == expected_checks
+
+
+def test_streams_that_always_fail_end_the_run_with_their_error(testbed, customize_python):
+    customize_python(RESTART_NODES + BREAK_STREAMS)
+    testbed.expected_exception = "StoreError: sendfile failed"
+    output = run_chain(testbed, 1)
+    assert "node rover failed 3 times, last with StoreError: sendfile failed" in output
+    assert not (testbed.directory / "run/summary.json").exists()
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        pytest.param(DELETE_SOCKET.format(module="local_sockets"), id="deleted frame socket"),
+        pytest.param(DELETE_SOCKET.format(module="payload_streams"), id="deleted payload socket"),
+        pytest.param(BREAK_FRAME_SOCKET, id="broken frame socket"),
+        pytest.param(END_STREAM, id="incomplete payload stream"),
+        pytest.param(FAIL_CALL.format(kind="SEND"), id="failed sendfile"),
+        pytest.param(FAIL_CALL.format(kind="COMPARE"), id="failed verification read"),
+        pytest.param(FAIL_READS, id="failed read without threads"),
+    ],
+)
+def test_unpaced_run_that_drops_data_rolls_back(testbed, customize_python, fault):
+    customize_python(SINGLE_FAULT + fault)
+    testbed.expected_exception = "StoreError: (sendfile failed|cannot read the payload)"
+    run_chain(testbed, 0, "--require-delivery")
+    assert (testbed.directory / "injected").exists()
+    testbed.run_command("run", "scenario", "--out", "expected", "--in-process")
+    summary, expected = (read_summary(testbed.directory / name) for name in ("run", "expected"))
+    assert summary["digest"] == expected["digest"]
+    assert set(summary["process_restarts"].values()) == {1}
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace injects the errors")
+@pytest.mark.parametrize("max_node_count", [0, 32], ids=["without threads", "with threads"])
+def test_transient_read_error_in_sendfile_is_retried(testbed, customize_python, max_node_count):
+    customize_python(f"{SINGLE_FAULT}payload_mover.MAX_NODE_COUNT = {max_node_count}")
+    scenario = make_chain_scenario(end=1000, flows=[make_flow("rover", "earth", size=200_000)])
+    write_files(testbed.directory / "scenario", format_scenario(scenario))
+    tracer = ["strace", "-f", "--seccomp-bpf", "-o", "trace.txt", "-e", "trace=sendfile"]
+    tracer += ["-e", "inject=sendfile:error=EIO:when=1"]
+    command = [sys.executable, "-m", "lighttime", "run", "scenario", "--out", "run"]
+    environment = os.environ | {"XDG_CONFIG_HOME": str(testbed.directory / "config")}
+    subprocess.run(
+        [*tracer, *command], cwd=testbed.directory, env=environment, check=True, timeout=TIMEOUT_S
+    )
+    assert "(INJECTED)" in (testbed.directory / "trace.txt").read_text()
+    assert read_summary(testbed.directory / "run")["process_restarts"] == {}
 
 
 def test_every_hop_of_an_unpaced_run_syncs_its_copy(testbed, customize_python):

@@ -19,7 +19,12 @@ class Peers:
         self.received = defaultdict(list)
         self.batched_count = 0
         self.receiver = BatchReceiver(
-            EventLoop(), directory, 0, self._receive_message, self._receive_small_message
+            EventLoop(),
+            directory,
+            0,
+            self._receive_message,
+            self._receive_small_message,
+            pytest.fail,
         )
         self._path = str(directory / "frames-0.sock")
         self.streams = [self.connect_stream() for _ in range(count)]

@@ -5,6 +5,12 @@ import pytest
 
 from lighttime.ledger import schema
 from tests.support.records import RecordedRun
+from tests.support.scenarios import (
+    make_bidirectional_contacts,
+    make_fault,
+    make_flow,
+    make_run_config,
+)
 from tests.support.small_networks import make_random_run_config
 
 
@@ -30,3 +36,20 @@ def test_payload_mode_changes_no_result(seed):
     virtual = RecordedRun(make_random_run_config(Random(seed), payload_mode="virtual"))
     assert_same_results(real, virtual)
     assert real.select_records(schema.FORWARD)
+
+
+def test_payload_mode_changes_no_result_if_a_large_block_is_overtaken():
+    real, virtual = (
+        RecordedRun(
+            make_run_config(
+                make_bidirectional_contacts("a", "b", 0, 3600, 5e7, 1),
+                [make_flow("a", "b", size=100_000_000)],
+                faults=[make_fault("a", "b", end=12, delay=10)],
+                settings=["max_bundle_size=100 MB"],
+                payload_mode=payload_mode,
+            )
+        )
+        for payload_mode in ("real", "virtual")
+    )
+    assert_same_results(real, virtual)
+    assert len(real.select_records(schema.TRANSMIT, node="a", use=schema.USE_REPAIR)) > 0

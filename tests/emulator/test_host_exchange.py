@@ -24,6 +24,7 @@ from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.range_vectors import create_range
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER, HEADER_SIZE
+from lighttime.transport.sockets import create_listener
 from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 
 END_S = 1000
@@ -57,6 +58,7 @@ class Hosts:
         )
         self.exchange = self.coordinator._exchange
         self.clock = NodeClock(self.table, 0, EventLoop())
+        self._node_socket = create_listener(directory / "frames-0.sock")
         self.report_time(0)
         self.connect_host(b"first")
 
@@ -109,7 +111,7 @@ def test_restart_of_a_host_that_has_sent_frames_rolls_this_host_back(directory):
 @pytest.mark.parametrize("speed", [1.0, None])
 def test_new_connection_resends_the_frames_that_the_same_coordinator_lacks(directory, speed):
     hosts = Hosts(directory, speed)
-    outbox = Outbox(hosts.clock, EventLoop(), [0, hosts.table.coordinator])
+    outbox = Outbox(hosts.clock, EventLoop(), [0, hosts.table.coordinator], pytest.fail)
 
     def send_frames(*times_s):
         for time_s in times_s:

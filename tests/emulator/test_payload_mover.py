@@ -6,6 +6,8 @@ from multiprocessing import get_context
 from pathlib import Path
 from random import Random
 
+import pytest
+
 from lighttime.emulator.checkpoints.period import PERIOD_VARIABLE
 from lighttime.emulator.frame import PayloadPieces
 from lighttime.emulator.generated_payloads import NO_LOSS, InboundBytes
@@ -27,7 +29,9 @@ def transfer_bundles():
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         fds = [stack.enter_context(tempfile.TemporaryFile()).fileno() for _ in range(2)]
-        sender, receiver = (PayloadMover(fd, directory, node) for node, fd in enumerate(fds))
+        sender, receiver = (
+            PayloadMover(fd, directory, node, pytest.fail) for node, fd in enumerate(fds)
+        )
         sender.write_bundles(HEADER, 0, 3, 0)
         sender.wait_until_idle()
         os.pwrite(fds[0], b"damage", SIZE + 9)
@@ -56,14 +60,16 @@ def test_receiver_gets_and_verifies_the_bytes_of_the_senders_file():
 def send_without_a_socket():
     """Return the loss causes of frames sent before the receiver's start, and after it."""
     with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile() as file:
-        sender = PayloadMover(file.fileno(), Path(directory), 0)
+        errors = []
+        sender = PayloadMover(file.fileno(), Path(directory), 0, errors.append)
         frames = [(PayloadPieces(SIZE, [0, SIZE], False), InboundBytes(0)) for _ in range(2)]
         sender.send_frame(1, frames[0][0], [(0, SIZE)])
-        receiver = PayloadMover(file.fileno(), Path(directory), 1)
+        receiver = PayloadMover(file.fileno(), Path(directory), 1, pytest.fail)
         Path(directory, "payloads-1.sock").unlink()
         sender.send_frame(1, frames[1][0], [(0, SIZE)])
         for pieces, inbound in frames:
             receiver.receive_frame(pieces, 0, inbound)
+        assert list(map(type, errors)) == [FileNotFoundError] * 2
         return [inbound.loss_cause for _, inbound in frames]
 
 
@@ -75,7 +81,7 @@ def test_nothing_explains_a_connection_failure():
 def verify_green_bundles():
     """Damage the first bundle inside its gap, and the second outside."""
     with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile() as file:
-        mover = PayloadMover(file.fileno(), Path(directory), 0)
+        mover = PayloadMover(file.fileno(), Path(directory), 0, pytest.fail)
         mover.write_bundles(HEADER, 0, 2, 0)
         mover.wait_until_idle()
         for sequence, offset in enumerate([100, 101]):
@@ -95,7 +101,7 @@ def measure_lead(size):
     """Return the bytes that are still unwritten when the call for `size` bytes returns."""
     header = Header(0, 0, 1, 1, 1, 0, 1, 1, 0, 1, 1, total_length=size, offset=0, length=size)
     with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile() as file:
-        mover = PayloadMover(file.fileno(), Path(directory), 0)
+        mover = PayloadMover(file.fileno(), Path(directory), 0, pytest.fail)
         mover.write_bundles(header, 0, 1, 0)
         return size - os.fstat(file.fileno()).st_size
 

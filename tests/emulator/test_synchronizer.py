@@ -8,7 +8,7 @@ from dataclasses import replace
 import pytest
 
 from lighttime.emulator.checkpoints.node_checkpoints import NodeCheckpoints
-from lighttime.emulator.context import PHASE_FINISHED
+from lighttime.emulator.context import PHASE_FINISHED, STATUS_PLAN_TIME
 from lighttime.emulator.deferred_commits import DeferredCommits
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.node import EmulatedNode
@@ -182,3 +182,15 @@ def test_crashed_node_does_not_wait_for_the_sync_of_a_neighbor_that_has_closed()
         loop.run_until_stop()
         loop.close()
         assert crashed.confirm_all_releases()
+
+
+def test_node_that_is_stopped_before_the_events_at_the_plan_end_has_not_reached_it():
+    with start_line() as host:
+        context, sync = host.contexts[1], host.syncs[1]
+        plan_end = host.run_config.plan.end
+        while (time := sync.inbox.get_next_time()) < plan_end:
+            sync.node.run_event(time)
+        sync.clock.safe_time = plan_end
+        loop = UnpacedLoop(context, sync, StatusWriter(context, sync), NodeCheckpoints(context))
+        loop.close()
+        assert context.status[STATUS_PLAN_TIME] == plan_end - 1

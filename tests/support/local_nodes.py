@@ -48,6 +48,7 @@ class LocalNodes:
             checkpoints=CheckpointConfig(directory, self._directory, None, self.nodes, []),
             status=memoryview(bytearray(8 * STATUS_WIDTH)).cast("q"),
             is_store_disposable=False,
+            can_roll_back=lambda: False,
             open_store=lambda: store,
         )
         emulated_node = EmulatedNode(self.run_config, node, store)

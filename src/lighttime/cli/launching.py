@@ -66,7 +66,7 @@ def launch_and_report(
     if any(node.error_count for node in manifest.closed_nodes):
         log_directory = run_directory / "logs"
         typer.echo(f"warning: nodes were restarted after errors; see {log_directory}", err=True)
-    if manifest.plan_time < manifest.plan_end:
+    if summary.is_stopped:
         times = " of ".join(map(describe_duration, (manifest.plan_time, manifest.plan_end)))
         typer.echo(f"Stopped at {times}{', so the run is incomplete' if speed is None else ''}.")
         if speed is None:

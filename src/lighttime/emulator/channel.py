@@ -29,10 +29,9 @@ from lighttime.scenario.timeline import Timeline
 # A batch that later segments can overtake is divided into at most this many frames. They are all
 # in flight together, so one per segment would take memory in proportion to the link's rate.
 MAX_OVERTAKEN_FRAMES: Final = 64
-# Data bytes. A frame travels between processes in one message, whose size is limited.
+# Data bytes. A frame travels between processes in one message, whose size is limited. The limit
+# decides how overtaken segments are grouped, so it must not depend on the payload mode or speed.
 MAX_FRAME_SIZE: Final = 32_000_000
-# Without real payloads and clients, the message has only the ranges between the losses.
-MAX_VIRTUAL_FRAME_SIZE: Final = 512_000_000
 
 
 class ChannelOutput:
@@ -108,8 +107,6 @@ class Channel(Radio):
         self._output = output
         self._processing_delay: int = run_config.settings.processing_delay
         self.load_timeline(timeline, trackers.setdefault(self.peer, OvertakingTracker()))
-        is_virtual = run_config.payload_mode == "virtual" and run_config.speed is None
-        self._max_frame_size = MAX_VIRTUAL_FRAME_SIZE if is_virtual else MAX_FRAME_SIZE
         self._has_linear_delays: bool = run_config.plan.has_linear_delays
         self._latest_frame_time = 0  # only with linear delays
         self._burst: Burst | None = None
@@ -228,9 +225,7 @@ class Channel(Radio):
             and (transmission.plain_charge or _continues_block(burst, transmission))
         ):
             return first + 1
-        cut = min(
-            survivors.end, first + self._max_frame_size // transmission.data_format.segment_size
-        )
+        cut = min(survivors.end, first + MAX_FRAME_SIZE // transmission.data_format.segment_size)
         latency = survivors.delay + self._processing_delay
         for time in transmission.data_format.action_times:
             if time >= burst.start + latency:

@@ -78,6 +78,7 @@ class NodeContext:
     open_store: Callable[[], Store]
     is_store_disposable: bool  # no client has had access to the node
     checkpoints: CheckpointConfig
+    can_roll_back: Callable[[], bool]  # as in `CoordinatorContext`
     run_id: str = ""
     epoch: int = 0
     has_left_fast_forward: bool = False  # any paced run: its clock has started, or may at any time

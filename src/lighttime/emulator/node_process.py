@@ -212,7 +212,7 @@ def _run_unpaced(
             if context.routes[peer] == peer
         }
     if _can_use_movers(context):
-        sync.node.payloads.start_mover(context.runtime_directory, context.node)
+        sync.node.payloads.start_mover(context.runtime_directory, context.node, sync.handle_loss)
     sync.join_host()
     loop = UnpacedLoop(context, sync, status, checkpoints)
     heap_template.discard_unchanged_pages()

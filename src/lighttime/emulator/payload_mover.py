@@ -24,8 +24,10 @@ from lighttime.emulator.payload_streams import InboundStream, OutboundStream, St
 from lighttime.ledger.schema import LOST_DAMAGED, LOST_UNSENT
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.ranges import find_missing, measure_ranges
+from lighttime.store.errors import StoreError
 from lighttime.store.file_io import write_range
 from lighttime.store.interface import PayloadRange
+from lighttime.transport.local_sockets import LossHandler
 
 # More nodes keep all cores busy without the threads.
 MAX_NODE_COUNT: Final = 32
@@ -70,11 +72,12 @@ class PayloadMover:
     `write_bundles` and `verify_bundles` are those of `GeneratedPayloads`, but return at once.
     """
 
-    def __init__(self, fd: int, directory: Path, node: int) -> None:
+    def __init__(self, fd: int, directory: Path, node: int, handle_loss: LossHandler) -> None:
         # The fields of REGENERATE records, for the node to write.
         self.regenerations: deque[tuple[int, int, int]] = deque()
         self._fd = fd
         self._directory = directory
+        self._handle_loss = handle_loss
         self._listener = StreamListener(directory, node)
         self._outbound: dict[int, OutboundStream] = {}
         self._receive_buffer = np.empty(_RECEIVE_SIZE, np.uint8)
@@ -128,10 +131,11 @@ class PayloadMover:
     ) -> list[PayloadRange]:
         """Complete `pieces`. The extents must stay allocated while the returned ranges exist."""
         stream = self._outbound.get(peer)
-        if stream is None or stream.is_broken:
+        if stream is None:
             try:
-                stream = OutboundStream(self._directory, peer)
-            except (FileNotFoundError, ConnectionError):
+                stream = OutboundStream(self._directory, peer, self._record_error)
+            except (FileNotFoundError, ConnectionError) as error:
+                self._handle_loss(error)
                 return []
             self._outbound[peer] = stream
         if self._batch.operations:
@@ -183,6 +187,10 @@ class PayloadMover:
 
     def wait_until_idle(self) -> None:
         self._submit_barrier().result()
+
+    def raise_thread_error(self) -> None:
+        if self._error is not None:
+            raise self._error
 
     def _add_pad_calls(
         self, start: int, size: int, position: int, verification: _Operation | None
@@ -241,7 +249,10 @@ class PayloadMover:
         self._batches.put(self._batch)
         self._batch = _MoveGroup()
 
-    # The following methods run on the thread.
+    # The following methods run on the threads.
+
+    def _record_error(self, error: Exception) -> None:
+        self._error = self._error or error
 
     def _run_batches(self) -> None:
         while True:
@@ -253,7 +264,7 @@ class PayloadMover:
                     self._run_calls(batches)
                     self._record_regenerations(batches)
                 except Exception as error:
-                    self._error = error
+                    self._record_error(error)
             completion = batches[-1].completion
             if completion is not None and self._error is not None:
                 completion.set_exception(self._error)
@@ -269,10 +280,17 @@ class PayloadMover:
             operation = operations[index]
             _, _, address, size, position = calls[index].tolist()
             index += 1
+            error = kernel.get_error(self._state)
             if operation is not None and operation.stream is not None:
-                operation.inbound.mark_lost(LOST_UNSENT)  # a rollback erases this if the peer died
+                peer = operation.inbound.peer
+                self._handle_loss(
+                    error or ConnectionError(f"node {peer} closed its payload stream")
+                )
+                operation.inbound.mark_lost(LOST_UNSENT)
                 while index < len(calls) and calls[index, 0] == kernel.WRITE_RECEIVED:
                     index += 1
+            elif operation is not None and error is not None:
+                raise StoreError(f"cannot read the payload at offset {position}: {error}")
             else:  # this regenerates bytes that differ, or handles the error of a write
                 write_range(self._fd, position, ctypes.string_at(address, size))
                 if operation is not None:

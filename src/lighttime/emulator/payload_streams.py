@@ -9,12 +9,14 @@ import queue
 import socket
 import threading
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
 import numpy as np
 
-from lighttime.emulator.payload_kernel import STATE_WIDTH, run_calls, view_calls
+from lighttime.emulator.payload_kernel import STATE_WIDTH, get_error, run_calls, view_calls
+from lighttime.store.errors import StoreError
 from lighttime.store.interface import PayloadRange
 from lighttime.transport.sockets import configure_socket, connect_socket, create_listener
 from lighttime.transport.zero_copy import measure_unread
@@ -28,13 +30,17 @@ def _get_socket_path(directory: Path, node: int) -> Path:
 
 
 class OutboundStream:
-    """Sends on a thread of its own. The constructor raises OSError if `peer` is not running."""
+    """Sends on a thread of its own. The constructor raises OSError if `peer` is not running.
 
-    def __init__(self, directory: Path, peer: int) -> None:
+    If a frame cannot be sent, that thread closes the socket, so that `peer` finds the bytes
+    missing. It first calls `on_error`, unless `peer` has died.
+    """
+
+    def __init__(self, directory: Path, peer: int, on_error: Callable[[StoreError], None]) -> None:
         identifier = os.urandom(_IDENTIFIER_SIZE)
         self.identifier = int.from_bytes(identifier)
         self.offset = 0  # the bytes that frames have announced
-        self.is_broken = False
+        self._on_error = on_error
         # The calls that send a frame's bytes, and a range of that size, which is referenced until
         # the peer has read them.
         self.frames: queue.SimpleQueue[tuple[bytes, PayloadRange]] = queue.SimpleQueue()
@@ -56,7 +62,6 @@ class OutboundStream:
                 read_size = self._sent_size - measure_unread(self.fd)
                 while self._unread and self._unread[0][0] <= read_size:
                     self._unread.popleft()
-        self.is_broken = True
         self.frames = queue.SimpleQueue()  # releases the unsent ranges
         self._unread.clear()
 
@@ -71,7 +76,14 @@ class OutboundStream:
             self._sent_size += part.size
             self._unread.append((self._sent_size, part))
         calls = view_calls(b"".join([data for data, _ in frames]))
-        return run_calls(calls, 0, 0, self._state) == len(calls)
+        index = run_calls(calls, 0, 0, self._state)
+        if index == len(calls):
+            return True
+        error = get_error(self._state)
+        if not isinstance(error, ConnectionError):
+            position, reason = calls[index, -1], error or "the payload file is truncated"
+            self._on_error(StoreError(f"sendfile failed at payload offset {position}: {reason}"))
+        return False
 
 
 class InboundStream:

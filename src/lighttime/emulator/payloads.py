@@ -30,6 +30,7 @@ from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Hold, Location
 from lighttime.protocol.ranges import add_range, find_missing, measure_ranges
 from lighttime.store.interface import PayloadRange, Store
+from lighttime.transport.local_sockets import LossHandler
 
 MAX_SOURCE_EXTENT_SIZE: Final = 4_000_000
 # A frame is sent from the page cache if its ranges in the payload file have this mean size.
@@ -140,10 +141,10 @@ class Payloads(PayloadPort):
         self._generated: GeneratedPayloads | PayloadMover = self._create_generator()
         self.mover: PayloadMover | None = None
 
-    def start_mover(self, socket_directory: Path, node: int) -> None:
+    def start_mover(self, socket_directory: Path, node: int, handle_loss: LossHandler) -> None:
         """Leave all payload I/O to threads. No node of the run may have clients or crashes."""
         self._generated = self.mover = PayloadMover(
-            self.store.flush_payloads(), socket_directory, node
+            self.store.flush_payloads(), socket_directory, node, handle_loss
         )
         self.store.attach_writer(self.mover.create_barrier)
 

@@ -82,6 +82,7 @@ class UnpacedLoop:
         clock = sync.clock
         clock.register_process()
         self._commits.attach_node()
+        sync.node.committer.store.set_strict_reads(True)  # a rollback generates the bytes again
         now = monotonic_ns()
         while not clock.header[IS_CLOSING]:
             if sync.read_input():
@@ -113,6 +114,7 @@ class UnpacedLoop:
                 now = sync.wait_for_grant(now, self._wake_deadline - now)
         while not self._commits.confirm_all_releases():
             sync.wait_for_input(self._status_period)
+        sync.node.committer.store.set_strict_reads(False)
 
     def is_complete(self) -> bool:
         """Return whether the node has run all events of this loop."""
@@ -120,8 +122,9 @@ class UnpacedLoop:
 
     def close(self) -> None:
         node = self._sync.node
-        node.close(self._end_time if self.is_complete() else node.now)
-        self._status.write_status(self._end_time)
+        is_complete = self.is_complete()
+        node.close(self._end_time if is_complete else node.now)
+        self._status.write_status(self._end_time if is_complete else self._end_time - 1)
 
     def _run_events(self) -> int:
         """Run one step, which includes all events of its last time. Return the next event time."""
@@ -192,6 +195,8 @@ class UnpacedLoop:
 
     def _run_periodic_tasks(self, now: int) -> None:
         node, commits = self._sync.node, self._commits
+        if node.payloads.mover is not None:
+            node.payloads.mover.raise_thread_error()
         discard_pages_if_due(node.committer.store)
         if now >= self._commit_deadline:
             self._commit_deadline = now + self._commit_period - now % self._commit_period

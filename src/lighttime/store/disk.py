@@ -301,6 +301,9 @@ class DiskStore:
     def copy_payload(self, position: int, size: int) -> memoryview:
         return self._payloads.copy_payload(position, size)
 
+    def set_strict_reads(self, is_strict: bool) -> None:
+        self._payloads.set_strict_reads(is_strict)
+
     def reread_payload(self, position: int, size: int) -> memoryview:
         return self._payloads.reread_payload(position, size, self._repair_pieces)
 

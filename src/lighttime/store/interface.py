@@ -129,6 +129,9 @@ class Store(Protocol):
     def copy_payload(self, position: int, size: int) -> memoryview:
         """Return a copy of bytes of the payload file, which may be read-only."""
 
+    def set_strict_reads(self, is_strict: bool) -> None:
+        """Choose whether a page that cannot be read raises StoreError, or reads as zeros."""
+
     def reread_payload(self, position: int, size: int) -> memoryview:
         """Like `copy_payload`, after `repair_payload`. Retry either replica's read errors."""
 

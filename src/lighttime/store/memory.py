@@ -138,6 +138,9 @@ class MemoryStore:
     def copy_payload(self, position: int, size: int) -> memoryview:
         return memoryview(self._payload[position : position + size])
 
+    def set_strict_reads(self, is_strict: bool) -> None:
+        """No read fails."""
+
     def reread_payload(self, position: int, size: int) -> memoryview:
         return self.copy_payload(position, size)
 

@@ -4,6 +4,7 @@ import os
 from typing import Final
 
 from lighttime.store import file_io
+from lighttime.store.errors import StoreError
 from lighttime.store.interface import Buffer
 
 _MAX_COPIED_SIZE: Final = 16 << 10  # of one read or write
@@ -16,6 +17,7 @@ class PayloadBuffer:
     """Reads see all earlier writes. Other users of `fd` see them after `flush_writes`."""
 
     def __init__(self, fd: int) -> None:
+        self.raises_read_errors = False  # otherwise, an unreadable page reads as zeros
         self._fd = fd
         self._pending: list[Buffer] = []  # the unwritten bytes `_pending_start:_pending_end`
         self._pending_start = self._pending_end = 0
@@ -54,7 +56,7 @@ class PayloadBuffer:
             except OSError:  # `read_padded` handles the same error
                 read_size = 0
             if read_size < size:
-                file_io.read_padded(self._fd, position, target)
+                self._read_padded(position, target)
 
     def read_range(self, position: int, size: int) -> memoryview:
         """Return read-only bytes, with zeros beyond the end of the file."""
@@ -68,7 +70,7 @@ class PayloadBuffer:
                 data = os.pread(self._fd, size + ahead_size, position)
             except OSError:  # `read_padded` handles the same error
                 target = memoryview(bytearray(size))
-                file_io.read_padded(self._fd, position, target)
+                self._read_padded(position, target)
                 return target.toreadonly()
             view = memoryview(data.ljust(size, b"\0"))
             if not ahead_size:
@@ -92,3 +94,9 @@ class PayloadBuffer:
                 file_io.write_range(self._fd, self._pending_start, b"".join(self._pending))
             self._pending = []
             self._pending_start = self._pending_end
+
+    def _read_padded(self, position: int, target: memoryview) -> None:
+        try:
+            file_io.read_padded(self._fd, position, target, raises_errors=self.raises_read_errors)
+        except OSError as error:
+            raise StoreError(f"cannot read the payload at offset {position}: {error}") from error

@@ -150,6 +150,9 @@ class PayloadFile:
             self._copy_unstored(position, data)
         return data
 
+    def set_strict_reads(self, is_strict: bool) -> None:
+        self._buffer.raises_read_errors = is_strict
+
     def reread_payload(
         self, position: int, size: int, repair_pieces: Callable[[list[Piece]], set[int]]
     ) -> memoryview:

@@ -86,6 +86,9 @@ class Connection:
     def on_close(self, error: OSError | None) -> None:
         """The peer closed the connection or `error` ended it. Only `EventLoop.poll` calls this."""
 
+    def on_write_error(self, error: OSError) -> None:
+        """The unsent data was discarded. `on_close` follows in a later `EventLoop.poll`."""
+
     def on_unsent_change(self, delta: int) -> None:
         """`unsent_size` changed by `delta` bytes."""
 
@@ -184,11 +187,12 @@ class Connection:
                 pass
         except BlockingIOError:
             return
-        except OSError:
+        except OSError as error:
             # The reader dispatches what was already received, then reports the end of the stream.
             with contextlib.suppress(OSError):
                 self._stream.shutdown(socket.SHUT_RDWR)
             self._discard_queue()
+            self.on_write_error(error)
             return
         if not queue:
             self._loop.remove_writer(self._stream.fileno())

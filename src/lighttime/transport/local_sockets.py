@@ -10,6 +10,8 @@ from lighttime.transport.sockets import connect_socket, create_listener
 
 # Takes the connection and a message that is valid during the call only.
 MessageHandler = Callable[[Connection, memoryview], None]
+# Takes the error because of which messages were dropped.
+LossHandler = Callable[[OSError], None]
 
 
 def _get_socket_path(directory: Path, process: int) -> Path:
@@ -18,9 +20,15 @@ def _get_socket_path(directory: Path, process: int) -> Path:
 
 class LocalReceiver:
     def __init__(
-        self, loop: EventLoop, directory: Path, process: int, handle_message: MessageHandler
+        self,
+        loop: EventLoop,
+        directory: Path,
+        process: int,
+        handle_message: MessageHandler,
+        handle_loss: LossHandler,
     ) -> None:
         self._loop = loop
+        self._handle_loss = handle_loss
         self._handle_message = handle_message
         self._has_new_connection = False
         self._listener = create_listener(_get_socket_path(directory, process))
@@ -56,26 +64,32 @@ class _InboundConnection(Connection):
     def on_message(self, data: memoryview) -> None:
         self._receiver._handle_message(self, data)
 
+    def on_close(self, error: OSError | None) -> None:
+        if error is not None:
+            self._receiver._handle_loss(error)
+
     def _read_available(self) -> None:
         super()._read_available()
         self._receiver.on_read(self, self._descriptor)
 
 
 class LocalSender:
-    def __init__(self, loop: EventLoop, directory: Path) -> None:
+    def __init__(self, loop: EventLoop, directory: Path, handle_loss: LossHandler) -> None:
         self.connections: dict[int, Connection] = {}
         self.unsent_size = 0
         self._loop = loop
         self._directory = directory
+        self._handle_loss = handle_loss
 
     def connect_process(self, process: int) -> Connection | None:
-        """Return a new connection, or None if `process` is dead.
+        """Return a new connection, or report a loss and return None if `process` has no socket.
 
         Raise BlockingIOError if `process` must first accept earlier connections.
         """
         try:
             stream = connect_socket(_get_socket_path(self._directory, process), 0)
-        except (FileNotFoundError, ConnectionError):
+        except (FileNotFoundError, ConnectionError) as error:
+            self._handle_loss(error)
             return None
         connection = self.connections[process] = _OutboundConnection(self, stream, process)
         return connection
@@ -89,6 +103,11 @@ class _OutboundConnection(Connection):
 
     def on_close(self, error: OSError | None) -> None:
         del self._sender.connections[self._process]
+        if error is not None:  # the peer has not read all messages
+            self._sender._handle_loss(error)
+
+    def on_write_error(self, error: OSError) -> None:
+        self._sender._handle_loss(error)
 
     def on_unsent_change(self, delta: int) -> None:
         self._sender.unsent_size += delta

@@ -1,13 +1,20 @@
 """Sends file ranges over a Unix socket without copying them (journal/zero-copy.md)."""
 
+import errno
 import fcntl
 import os
 import termios
+import time
 from array import array
 from collections import deque
+from typing import Final
 
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.interface import PayloadRange
+
+# A payload call that fails with EIO is repeated this often, before the node's process fails.
+READ_RETRY_COUNT: Final = 5
+READ_RETRY_MICROSECONDS: Final = 20_000
 
 
 class RangeSender:
@@ -23,7 +30,7 @@ class RangeSender:
         self._partial_size = 0  # written bytes of the current range
         self.unread_ranges: deque[tuple[int, PayloadRange]] = deque()  # each with `_total_size`
 
-    def send_range(self, part: PayloadRange) -> bool:
+    def send_range(self, part: PayloadRange, retry_count: int = 0) -> bool:
         """Continue to write `part`, and return whether it is complete."""
         position = part.position + self._partial_size
         try:
@@ -31,6 +38,9 @@ class RangeSender:
         except (BlockingIOError, ConnectionError):
             raise
         except OSError as error:
+            if error.errno == errno.EIO and retry_count < READ_RETRY_COUNT:
+                time.sleep(READ_RETRY_MICROSECONDS / 1e6)
+                return self.send_range(part, retry_count + 1)
             raise StoreError(f"sendfile failed at payload offset {position}: {error}") from error
         if not size:
             raise CorruptStoreError(f"the payload file is truncated before offset {position}")

@@ -125,6 +125,7 @@ class HostServices:
                 open_store=partial(self._open_store, node, status),
                 is_store_disposable=self._is_store_disposable(node),
                 checkpoints=self._checkpoints,
+                can_roll_back=self.can_roll_back,
                 run_id=self._layout.run_id,
                 epoch=self._layout.epoch,
                 has_left_fast_forward=self._has_left_fast_forward(),

@@ -163,7 +163,8 @@ class NodeCheckpoints:
         try:
             yield
         except Exception as error:
-            if self._restored and not isinstance(error, OSError | StoreError | MemoryError):
+            is_fault = isinstance(error, OSError | StoreError | MemoryError | RollbackRequiredError)
+            if self._restored and not is_fault:
                 self._reject_checkpoint(self._restored)
             raise
 

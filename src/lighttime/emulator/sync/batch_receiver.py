@@ -25,7 +25,7 @@ from lighttime.emulator.sync.receive_kernel import (
 from lighttime.transport.connection import Connection
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER_SIZE
-from lighttime.transport.local_sockets import LocalReceiver, MessageHandler
+from lighttime.transport.local_sockets import LocalReceiver, LossHandler, MessageHandler
 
 _BUFFER_SIZE: Final = 1 << 16  # at most that of a connection's read buffer
 
@@ -40,8 +40,9 @@ class BatchReceiver(LocalReceiver):
         process: int,
         handle_message: MessageHandler,
         handle_small_message: Callable[[bytes], None],
+        handle_loss: LossHandler,
     ) -> None:
-        super().__init__(loop, directory, process, handle_message)
+        super().__init__(loop, directory, process, handle_message, handle_loss)
         self._handle_small_message = handle_small_message
         self._connections: dict[int, Connection] = {}  # those that the kernel may read
         # The kernel writes into it. No other reference exists, and its slices are copies.

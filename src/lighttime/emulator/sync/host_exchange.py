@@ -14,6 +14,7 @@ import numpy as np
 
 from lighttime.emulator.checkpoints.barrier import CheckpointBarrier, HostProgress
 from lighttime.emulator.context import CoordinatorContext
+from lighttime.emulator.message_loss import handle_message_loss
 from lighttime.emulator.sync.frame_relay import FrameRelay, HostLink
 from lighttime.emulator.sync.lookahead import ContactGraph
 from lighttime.emulator.sync.node_clock import Sleeper
@@ -88,13 +89,18 @@ class HostExchange(MeshHandler):
         self._rounds = Rounds(context.run_config, schedule, self._host_nodes)
         self._links = {host: HostLink() for host in hosts}
         self._unseen_hosts = set(hosts)
-        self._outbox = Outbox(sleeper, loop, list(range(len(node_hosts))))
+        handle_loss = partial(handle_message_loss, table, context.can_roll_back)
+        self._outbox = Outbox(sleeper, loop, list(range(len(node_hosts))), handle_loss)
         self._relay = FrameRelay(self._links, context.node_hosts, self._outbox)
         self._node_loop = EventLoop()
         self._network_loop = EventLoop()
         self._watched_loops: set[EventLoop] = set()
         self._receiver = LocalReceiver(
-            self._node_loop, table.directory, table.coordinator, self._relay.add_outbound_message
+            self._node_loop,
+            table.directory,
+            table.coordinator,
+            self._relay.add_outbound_message,
+            handle_loss,
         )
         self._mesh: Mesh | None = None
         self._previous_generation = int(table.header[GENERATION])  # of the last coordinator

@@ -8,7 +8,7 @@ from lighttime.emulator.sync.table import HAS_INPUT
 from lighttime.store.interface import MessagePart
 from lighttime.transport.connection import Connection
 from lighttime.transport.event_loop import EventLoop
-from lighttime.transport.local_sockets import LocalSender
+from lighttime.transport.local_sockets import LocalSender, LossHandler
 from lighttime.transport.zero_copy import measure_unread
 
 _MIN_CONNECTION_LIMIT: Final = 24
@@ -18,8 +18,10 @@ _ACCEPT_DELAY_SECONDS: Final = 0.001
 class Outbox:
     """`routes[node]` is the process that takes the messages for `node`."""
 
-    def __init__(self, sleeper: Sleeper, loop: EventLoop, routes: list[int]) -> None:
-        self.sender = LocalSender(loop, sleeper.table.directory)
+    def __init__(
+        self, sleeper: Sleeper, loop: EventLoop, routes: list[int], handle_loss: LossHandler
+    ) -> None:
+        self.sender = LocalSender(loop, sleeper.table.directory, handle_loss)
         # (receiver, active time) pairs for the scheduler, once `sender` has written all.
         self.posts: list[int] = []
         self._sleeper = sleeper

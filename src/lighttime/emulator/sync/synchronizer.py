@@ -1,10 +1,12 @@
 """Connects one node to the other processes of its host: frames, reports and grants."""
 
 import time
+from functools import partial
 from typing import Final
 
 from lighttime.emulator.channel import MAX_FRAME_SIZE
 from lighttime.emulator.context import NodeContext
+from lighttime.emulator.message_loss import handle_message_loss
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.batch_receiver import BatchReceiver
 from lighttime.emulator.sync.frame_message import UNNUMBERED, OutboundMessage
@@ -15,6 +17,7 @@ from lighttime.emulator.sync.slot_control import choose_spin_time
 from lighttime.emulator.sync.table import CAN_SPIN, HAS_INPUT, MAX_POST_COUNT
 from lighttime.plan.constants import NEVER
 from lighttime.transport.event_loop import EventLoop
+from lighttime.transport.local_sockets import LossHandler
 
 # Frames are sent after this many events or payload bytes, to keep the neighbors busy.
 MAX_STEP_EVENTS: Final = 32
@@ -37,7 +40,10 @@ class Synchronizer:
         self.loop = EventLoop()
         self.clock = NodeClock(context.table, context.node, self.loop)
         self.inbox = Inbox(node, is_recovered, context.run_config.speed is not None)
-        self.outbox = Outbox(self.clock, self.loop, context.routes)
+        self.handle_loss: LossHandler = partial(
+            handle_message_loss, context.table, context.can_roll_back
+        )
+        self.outbox = Outbox(self.clock, self.loop, context.routes, self.handle_loss)
         self._receiver: BatchReceiver | None = None
         self._messages: list[OutboundMessage] = []
         self.frame_counts: dict[int, int] = {}  # of the numbered frames, by receiver
@@ -57,6 +63,7 @@ class Synchronizer:
             self.node.index,
             inbox.receive_message,
             inbox.receive_small_message,
+            self.handle_loss,
         )
         self.clock.join_host()
 
