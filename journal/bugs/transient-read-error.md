@@ -9,8 +9,8 @@
 - **Fix:** `match_range` checks the buffer that is delivered, forwarded or exported. After a run, a failed read raises
   `UnreadablePayloadError`: `recv` tries other nodes' copies and otherwise acknowledges nothing. An export marks such a
   payload, and the next `recv` or `extract` fetches it again. A running node retries the read for 30 s.
-- **Not done:** A running node without an intact mirror still reports a payload as damaged after those 30 s. Keeping it
-  would let one bad sector block its mailbox or its link for the rest of the run.
+- **Later:** A running node still reported a payload as damaged after those 30 s; see
+  [unreadable-payload-discarded.md](unreadable-payload-discarded.md).
 - **Cost:** Such a node pauses for 30 s per unreadable page ([read-timeout-per-payload.md](read-timeout-per-payload.md)). After a run, a permanently unreadable only copy blocks `recv`;
   `extract` saves the others.
 - **Tests:** `tests/store/test_read_errors.py`, and those that use `fail_reads` in `tests/client/test_ended_stores.py` and

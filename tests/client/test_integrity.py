@@ -96,7 +96,9 @@ def test_mirrors_repair_damage_and_hosts_export_what_they_hold(tmp_path, capsys)
             options = ("--endpoint", "earth", "--out", tmp_path / "out")
             assert capture_command(capsys, "recv", run_directory, *options, "--count", 3)[0] == 0
             client.submit("earth", "earth", make_payload("held"), name="held", green_size=9)
+        pause_earth(run_directory)  # its successor would rebuild the store during the deletion
         shutil.rmtree(earth)
+        os.kill(pid, signal.SIGCONT)
         launcher.process.terminate()
         launcher.wait_for_exit()
     assert [node["repaired_payloads"] for node in read_summary(run_directory)["nodes"]] == [2, 1]

@@ -87,7 +87,7 @@ def open_store(host, tmp_path):
 
 
 def read_payload(store):
-    payload = store.reread_payload(0, len(CONTENT))
+    payload, _ = store.reread_payload(0, len(CONTENT))
     assert store.match_payload(0, payload) and store.copy_payload(0, len(CONTENT)) == payload
     return payload
 

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from lighttime.emulator.payload_verifier import PayloadVerifier
+from lighttime.protocol.bp.payload_port import PayloadReadError
 from lighttime.store import payload_file
 from lighttime.store.disk import DiskStore
 from lighttime.store.pieces import compute_pieces, match_range
@@ -36,7 +37,10 @@ def test_payload_that_stays_unreadable_times_out_once(tmp_path, read_payload, mo
     sleep = Mock()
     monkeypatch.setattr(payload_file, "time", Mock(sleep=sleep))
     with fail_reads([tmp_path / "current/payload"]):
-        assert (read_payload(), read_payload()) == (None, None)
+        for _ in range(2):
+            with pytest.raises(PayloadReadError):
+                read_payload()
+    assert read_payload() == CONTENT
     waited_seconds = sum(call.args[0] for call in sleep.call_args_list)
     assert waited_seconds == pytest.approx(payload_file.READ_TIMEOUT_SECONDS)
 
@@ -50,7 +54,7 @@ def test_payloads_in_one_unreadable_page_share_a_timeout(tmp_path, monkeypatch):
         store.write_payload(position, CONTENT, mirrored=True)
         with fail_reads([tmp_path / "current/payload"]):
             for offset in range(0, 500, 100):
-                assert store.reread_payload(position + offset, 100) == bytes(100)
+                assert store.reread_payload(position + offset, 100) == (bytes(100), False)
     waited_seconds = sum(call.args[0] for call in sleep.call_args_list)
     assert waited_seconds == pytest.approx(payload_file.READ_TIMEOUT_SECONDS)
 
@@ -63,7 +67,7 @@ def test_reused_extent_is_retried_after_an_earlier_timeout(tmp_path, monkeypatch
             assert store.allocate_extent(len(CONTENT)) == 0
             store.write_payload(0, CONTENT, mirrored=True)
             with fail_reads([tmp_path / "current/payload"], range(error_count)):
-                assert store.reread_payload(0, len(CONTENT)) == expected
+                assert store.reread_payload(0, len(CONTENT)) == (expected, expected == CONTENT)
             store.free_extent(0, len(CONTENT))
             store.commit(b"", b"", snapshot=False, wait=True)
 

@@ -6,9 +6,11 @@ from typing import Final
 
 from lighttime.emulator.client_protocol import (
     PROTOCOL_VERSION,
+    Entries,
     Failure,
     Hello,
     MailboxKind,
+    MailboxRequest,
 )
 from lighttime.emulator.client_submissions import ClientSubmissions, DeferredDispatch
 from lighttime.emulator.context import STATUS_WALL_ORIGIN, NodeContext
@@ -18,6 +20,7 @@ from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.plan.units import describe_duration
 from lighttime.protocol.agent import Agent
+from lighttime.protocol.bp.payload_port import PayloadReadError
 from lighttime.protocol.mailbox import (
     Mailbox,
     commit_active_services,
@@ -123,6 +126,12 @@ class ApplicationPort(MailboxReader):
     def get_mailbox(self, kind: MailboxKind, service: int) -> Mailbox:
         return self._node_loop.node.agent.delivery.get_mailbox(kind, service)
 
+    def answer_request(self, request: MailboxRequest) -> tuple[Entries | Failure, list[memoryview]]:
+        try:
+            return super().answer_request(request)
+        except PayloadReadError as error:
+            return Failure("down", f"node {self.node_name} {error}; it stays in its mailbox"), []
+
     def move_to_mailbox(self, service: int) -> bool:
         agent = self._node_loop.node.agent
         delivered_count = agent.delivery.delivered_count
@@ -181,8 +190,10 @@ class ApplicationPort(MailboxReader):
             self._commit_active_services()
 
     def _schedule_idle_check(self) -> None:
-        stored = get_active_services(self._node_loop.node.agent.journal)
-        if not self._has_idle_timer and (stored or self._idle_counts):
+        agent = self._node_loop.node.agent
+        stored = get_active_services(agent.journal)
+        has_work = stored or self._idle_counts or agent.delivery.unreadable_ranges
+        if has_work and not self._has_idle_timer:
             self._has_idle_timer = True
             self._node_loop.loop.call_later(_IDLE_CHECK_SECONDS, self._check_idle_receivers)
 
@@ -198,7 +209,15 @@ class ApplicationPort(MailboxReader):
                 if count < MAX_IDLE_CHECKS
             }
             self._commit_active_services()
+            self._retry_unreadable_payloads()
         self._schedule_idle_check()
+
+    def _retry_unreadable_payloads(self) -> None:
+        delivery = self._node_loop.node.agent.delivery
+        if delivery.unreadable_ranges and self.begin_request() is None:
+            delivery.queue_unreadable_ranges()
+            self.finish_request(lambda: None)
+            self._notify_arrivals()
 
     def _commit_active_services(self) -> None:
         stored = get_active_services(self._node_loop.node.agent.journal)

@@ -20,6 +20,7 @@ from lighttime.emulator.client_protocol import (
 )
 from lighttime.ledger.schema import STREAM_NODE_BITS
 from lighttime.protocol.bp.header import Header
+from lighttime.protocol.bp.payload_port import PayloadReadError
 from lighttime.protocol.mailbox import Mailbox
 from lighttime.protocol.ranges import add_range
 
@@ -126,7 +127,12 @@ class MailboxReader:
             fragments = self.list_fragments(numbers[0], numbers[1])
             entry = build_entry(number, numbers, fragments)
             if entry.size <= max_size:
-                payloads = self._read_chunk(fragments, numbers[1], 0, max_size)
+                try:
+                    payloads = self._read_chunk(fragments, numbers[1], 0, max_size)
+                except PayloadReadError:
+                    if not entries:
+                        raise
+                    break
                 entry.is_corrupt = entry.is_corrupt or payloads is None
                 parts += payloads or []
             entries.append(entry)

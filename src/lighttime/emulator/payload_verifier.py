@@ -3,7 +3,7 @@
 from crc32c import crc32c
 
 from lighttime.protocol.bp.header import Header
-from lighttime.protocol.bp.payload_port import PayloadPort
+from lighttime.protocol.bp.payload_port import PayloadPort, PayloadReadError
 from lighttime.store.interface import Store
 
 
@@ -31,11 +31,13 @@ class PayloadVerifier:
         return payload if self._is_intact(header, position, payload) else None
 
     def read_repaired(self, header: Header, position: int) -> memoryview | None:
-        """Return the payload of a client bundle in custody, or None if it is beyond repair."""
+        """Return the payload of a client bundle in custody, as `PayloadPort.read_bundle` does."""
         payload = self.read_intact(header, position)
         if payload is None:
-            payload = self._store.reread_payload(position, header.length)
+            payload, is_readable = self._store.reread_payload(position, header.length)
             if not self._is_intact(header, position, payload):
+                if not is_readable:
+                    raise PayloadReadError(f"cannot read the payload at offset {position}")
                 return None
             self._port.on_repair(header.length)
         return payload

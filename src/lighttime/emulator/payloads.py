@@ -25,7 +25,7 @@ from lighttime.plan.model import Flow
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.fragment_series import get_bundle_range
 from lighttime.protocol.bp.header import Header, measure_payloads
-from lighttime.protocol.bp.payload_port import PayloadPort
+from lighttime.protocol.bp.payload_port import PayloadPort, PayloadReadError
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Hold, Location
 from lighttime.protocol.ranges import add_range, find_missing, measure_ranges
@@ -217,7 +217,6 @@ class Payloads(PayloadPort):
     def read_bundle(
         self, header: Header, sequence: int, gaps: tuple[int, ...]
     ) -> memoryview | None:
-        """Return a client bundle's verified payload with zeros in its `gaps`, or None."""
         if not header.length:
             return memoryview(b"")
         position = self.index.find_locations(header, sequence, 1)[0].position
@@ -454,7 +453,10 @@ class Payloads(PayloadPort):
             self.store.write_payload(spool.position + missing[bound], piece, mirrored=True)
 
     def _read_exported(self, header: Header, location: Location) -> memoryview | None:
-        payload = self._verifier.read_repaired(header, location.position)
+        try:
+            payload = self._verifier.read_repaired(header, location.position)
+        except PayloadReadError:  # the next hop declines it, so it is sent again later
+            return None
         if payload is None:
             self.on_corruption(header, location.first)
         return payload

@@ -1,6 +1,7 @@
 """Reassembly and exactly-once delivery at the destination."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from operator import attrgetter
 from typing import Final
@@ -14,6 +15,7 @@ from lighttime.ledger.schema import (
 from lighttime.plan.constants import EXPEDITED
 from lighttime.plan.flow_table import PartIndex, get_flow_table
 from lighttime.protocol.bp.header import Header, get_stream_kind, measure_payloads
+from lighttime.protocol.bp.payload_port import PayloadReadError
 from lighttime.protocol.bp.report_subject import ReportSubject
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.classes import LOCAL_CLASS
@@ -102,6 +104,7 @@ class Delivery:
         self._assemblies: dict[tuple[int, int], Assembly] = {}
         self._parts: PartIndex = get_flow_table(context.plan).parts
         self._ready: dict[int, _TimedQueue] = {}  # by service number
+        self.unreadable_ranges: list[BundleRange] = []  # taken from those queues for now
         self.client_arrival_count = 0  # increases whenever a client has something new to read
         totals = journal.values.get("delivered", (0, 0))
         self.delivered_count = totals[0]
@@ -246,9 +249,19 @@ class Delivery:
             head = ready.get_first_range()
             if head.get_expiry() < self._context.now:
                 head.move_to(_AT_DESTINATION)
+            elif not self._is_readable(head):  # in a mailbox, it would block all later ones
+                head.move_to(_AT_DESTINATION)
+                self.unreadable_ranges.append(head)
             elif self._hand_over_submission(head, service):
                 return True
         return False
+
+    def queue_unreadable_ranges(self) -> None:
+        """Offer receivers again the submissions that `move_to_mailbox` could not read."""
+        while self.unreadable_ranges:
+            head = self.unreadable_ranges.pop()
+            if head.owner is _AT_DESTINATION:
+                self.queue_submission(head)
 
     def acknowledge_bundles(self, service: int, number: int) -> None:
         """Release the handed-over submissions up to and including mailbox entry `number`."""
@@ -310,6 +323,15 @@ class Delivery:
             for bundle_range in fragments:
                 self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
+    def _is_readable(self, head: BundleRange) -> bool:
+        assembly = self._assemblies.get((head.holding.stream, head.first))
+        try:
+            for part in [head] if assembly is None else assembly.list_ranges():
+                self._context.payloads.read_bundle(part.holding.header, part.first, part.gaps)
+        except PayloadReadError:
+            return False
+        return True
+
     def _hand_over_submission(self, head: BundleRange, service: int) -> bool:
         """Return False, and release it, if it repeats an external bundle that was handed over.
 
@@ -332,14 +354,15 @@ class Delivery:
         return True
 
     def _is_redundant(self, header: Header, sequence: int) -> bool:
-        """Return whether the first fragment `header` repeats an acknowledged or intact bundle."""
+        """Return whether the first fragment `header` repeats a bundle not known to be damaged."""
         repeated = find_repeated_submission(self._journal, header, sequence)
         if repeated is None:
             return False
         payloads = self._context.payloads
-        for part in self.list_handed_over(repeated[0], repeated[1]):
-            if payloads.read_bundle(part.holding.header, part.first, part.gaps) is None:
-                return False
+        with suppress(PayloadReadError):
+            for part in self.list_handed_over(repeated[0], repeated[1]):
+                if payloads.read_bundle(part.holding.header, part.first, part.gaps) is None:
+                    return False
         return True
 
     def _deliver_ranges(self, fragments: list[BundleRange]) -> None:

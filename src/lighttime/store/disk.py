@@ -304,7 +304,7 @@ class DiskStore:
     def set_strict_reads(self, is_strict: bool) -> None:
         self._payloads.set_strict_reads(is_strict)
 
-    def reread_payload(self, position: int, size: int) -> memoryview:
+    def reread_payload(self, position: int, size: int) -> tuple[memoryview, bool]:
         return self._payloads.reread_payload(position, size, self._repair_pieces)
 
     def has_unstored_payloads(self) -> bool:

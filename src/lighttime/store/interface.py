@@ -132,8 +132,11 @@ class Store(Protocol):
     def set_strict_reads(self, is_strict: bool) -> None:
         """Choose whether a page that cannot be read raises StoreError, or reads as zeros."""
 
-    def reread_payload(self, position: int, size: int) -> memoryview:
-        """Like `copy_payload`, after `repair_payload`. Retry either replica's read errors."""
+    def reread_payload(self, position: int, size: int) -> tuple[memoryview, bool]:
+        """Like `copy_payload`, after `repair_payload`. Retry either replica's read errors.
+
+        Also return whether both replicas could be read.
+        """
 
     def has_unstored_payloads(self) -> bool:
         """Return whether some repaired bytes are in memory only, because the disk fails."""

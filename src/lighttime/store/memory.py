@@ -141,8 +141,8 @@ class MemoryStore:
     def set_strict_reads(self, is_strict: bool) -> None:
         """No read fails."""
 
-    def reread_payload(self, position: int, size: int) -> memoryview:
-        return self.copy_payload(position, size)
+    def reread_payload(self, position: int, size: int) -> tuple[memoryview, bool]:
+        return self.copy_payload(position, size), True
 
     def has_unstored_payloads(self) -> bool:
         return False

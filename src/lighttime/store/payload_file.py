@@ -155,7 +155,7 @@ class PayloadFile:
 
     def reread_payload(
         self, position: int, size: int, repair_pieces: Callable[[list[Piece]], set[int]]
-    ) -> memoryview:
+    ) -> tuple[memoryview, bool]:
         """`repair_pieces` returns the pages that the mirror cannot read. A page times out once."""
         self._buffer.discard_cache()
         data = memoryview(bytearray(size))
@@ -175,7 +175,7 @@ class PayloadFile:
             time.sleep(_READ_RETRY_SECONDS)
         self._timed_out_pages |= pages
         self._copy_unstored(position, data)
-        return data
+        return data, not pages
 
     def match_payload(self, position: int, data: memoryview) -> bool:
         pieces = self._find_stored(position, len(data))

@@ -7,6 +7,7 @@ import logging
 import os
 import socket
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Final
 
@@ -17,6 +18,7 @@ from lighttime.emulator.tcpcl.messages import RefusalReason, SessionInit
 from lighttime.emulator.tcpcl.selection import LOOPBACK_ADDRESS
 from lighttime.emulator.tcpcl.session import TRANSFER_MRU, Session
 from lighttime.migrations.shared_mailboxes import SharedMailbox
+from lighttime.protocol.bp.payload_port import PayloadReadError
 from lighttime.scenario.nodes import parse_node_number
 from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.event_loop import EventLoop
@@ -180,7 +182,8 @@ class TcpclConnection:
             self._pending_removal = None
         data = None
         if self._session.can_send() and port.lock_mailbox("bundles", service, self._owner):
-            data = self._read_next_bundle(service)
+            with suppress(PayloadReadError):  # the next tick reads it again
+                data = self._read_next_bundle(service)
         # Sending may start another request, which a durability callback must not do.
         port.finish_request(partial(self._loop.call_later, 0, partial(self._send_bundle, data)))
 

@@ -6,6 +6,10 @@ from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.header import Header
 
 
+class PayloadReadError(Exception):
+    """The disk does not return a payload now. It may be intact, so its bundle must be kept."""
+
+
 class PayloadPort:
     """Keeps the payloads of bundles `first:first + count` of a header and of open blocks."""
 
@@ -54,7 +58,10 @@ class PayloadPort:
     def read_bundle(
         self, header: Header, sequence: int, gaps: tuple[int, ...]
     ) -> memoryview | None:
-        """Return a client bundle's verified payload with zeros in its `gaps`, or None."""
+        """Return a client bundle's verified payload with zeros in its `gaps`.
+
+        None means that it is damaged beyond repair; a failed read raises `PayloadReadError`.
+        """
         raise NotImplementedError
 
     def release_bundles(self, header: Header, first: int, count: int) -> None:
