@@ -2,13 +2,14 @@
 
 import lighttime
 from lighttime.replay.runner import InlineExecutor
-from tests.support.whatif import CANCEL, build_rover_scenario, make_pass
+from tests.support.whatif import build_rover_scenario, make_pass
 
 
 def test_result_does_not_depend_on_the_workers(testbed, tmp_path):
     candidates = make_pass("dss43", "03:00", "03:30") + make_pass("dss43", "07:00", "07:30")
     scenario = build_rover_scenario(candidate_passes=candidates)
-    scenario = lighttime.apply_changes(scenario, "90 min", cancel=CANCEL)
+    cancel = [{"link": "rover<->dss14", "start": "3 h", "end": "4 h"}]
+    scenario = lighttime.apply_changes(scenario, "90 min", cancel=cancel)
     hosts_path = testbed.write_hosts_file([testbed.start_daemon("host")])
     summaries = [
         lighttime.plan_passes(

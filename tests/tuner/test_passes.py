@@ -14,9 +14,10 @@ from lighttime.replay.runner import InlineExecutor
 from lighttime.scenario.intervals import select_rows
 from lighttime.tuner.passes.text import list_conclusions
 from tests.support.commands import capture_command
-from tests.support.whatif import CANCEL, build_rover_scenario, make_pass
+from tests.support.whatif import build_rover_scenario, make_pass
 
 OWN_SEED = 4
+CANCEL = [{"link": "rover<->dss14", "start": "3 h", "end": "4 h"}]
 USEFUL = make_pass("dss43", "03:00", "03:30")
 CANDIDATES = [
     *make_pass("dss43", "00:20", "00:50"),  # before the last six images exist
@@ -87,12 +88,15 @@ def test_no_sufficient_set_is_stated(tmp_path):
 def test_request_takes_no_antenna_from_a_planned_pass(tmp_path):
     names = "rover", "dss14", "dss43", "earth"
     nodes = [{"name": name} | ({"antennas": 1} if name == "rover" else {}) for name in names]
-    candidates = make_pass("dss43", "01:50", "03:00")
+    candidates = make_pass("dss43", "01:45", "02:46")
     result = plan_inline(build_failed_scenario(nodes=nodes), tmp_path, candidates, seed_count=2)
-    (item,) = result.request
     # The rover transmits to dss14 from 02:00 to 02:30, and receives from it 60 s later.
-    downlinks = [(row.start_s, row.end_s) for row in item.contacts if row.source == "rover"]
-    assert downlinks == [(110 * 60, 120 * 60), (151 * 60, 180 * 60)]
+    periods = [(row.start_s, row.end_s) for item in result.request for row in item.contacts]
+    assert sorted(periods) == [(105 * 60, 119 * 60)] * 2 + [(151 * 60, 166 * 60)] * 2
+    assert sorted(list_periods(result.request)) == [
+        ("rover<->dss43", "01:45", "01:59"),
+        ("rover<->dss43", "02:31", "02:46"),
+    ]
 
 
 def test_substitutes_are_not_released_together(tmp_path):

@@ -318,6 +318,8 @@ class Plan:
     fragment_count_limits: tuple[int, ...] = ()
     type_properties: dict[str, LinkType] = field(default_factory=dict)  # by name in `link_types`
     has_linear_delays: bool = False  # a drop within `compute_max_delay_drop` reorders no segment
+    # The ground links, if an update, a change or a later start has left `contacts` with others.
+    wired_link_keys: tuple[int, ...] | None = None
 
     def get_scheduled_plan(self) -> "Plan":
         """Return this plan with its contacts as scheduled."""

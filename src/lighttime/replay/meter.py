@@ -26,6 +26,7 @@ from lighttime.replay.deliveries import Deliveries
 from lighttime.replay.missed_traffic import MissedTrafficMeter, PrefixOutcome
 from lighttime.replay.outcome import ClassOutcome, Outcome, Pass, list_flow_classes
 from lighttime.scenario.intervals import find_passes
+from lighttime.scenario.link_roles import find_permanent_rows
 from lighttime.scenario.run_config import RunConfig
 
 MEASURED_KINDS: Final = (COMMIT, CRASH, DELIVER, END, FORWARD, TRANSMIT)
@@ -213,7 +214,7 @@ class OutcomeMeter:
         plan, classes = self._plan, list(enumerate(self._classes))
         sent_bytes = np.zeros(len(plan.nodes), np.int64)
         np.add.at(sent_bytes, plan.link_source[self._passes.link], self._pass_bytes.sum(axis=0))
-        is_scheduled = self._passes.end - self._passes.start < plan.permanent_duration
+        is_scheduled = ~find_permanent_rows(plan, self._passes)
         return Outcome(
             priorities=[
                 self._summarize_classes(

@@ -1,16 +1,13 @@
 """Allocation of the nodes' antennas to passes: first come, first served, without preemption."""
 
 from bisect import bisect_left, bisect_right
-from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import SECOND
 from lighttime.plan.model import ContactTable, IntArray, Node, Plan
 from lighttime.plan.overrides import WILDCARD, compute_specificity, matches_pattern
 from lighttime.scenario.intervals import clip_to_windows, find_passes
-
-_MAX_WIRED_DELAY: Final = SECOND
+from lighttime.scenario.link_roles import find_wired_links as find_wired_links
 
 Interval = tuple[int, int]
 
@@ -117,14 +114,6 @@ def select_windows(
     """Return the parts of `table` in `windows`, each a row of `passes`, a start and an end."""
     indexes, starts, ends = np.array(sorted(windows), np.int64).reshape(-1, 3).T
     return clip_to_windows(table, indexes.searchsorted(passes.offsets), starts, ends)[0]
-
-
-def find_wired_links(plan: Plan) -> IntArray:
-    """Return the links of a ground network: permanent but for short gaps, and of low delay."""
-    table, link_count = plan.contacts, len(plan.link_source)
-    durations = np.zeros(link_count, np.int64)
-    np.add.at(durations, table.link, (table.end - table.start) * (table.delay < _MAX_WIRED_DELAY))
-    return np.flatnonzero(durations >= plan.min_permanent_duration)
 
 
 def _number_antennas(plan: Plan) -> IntArray:

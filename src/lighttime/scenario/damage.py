@@ -20,6 +20,7 @@ from lighttime.scenario.intervals import (
     subtract_contacts,
 )
 from lighttime.scenario.link_patterns import LinkMatcher
+from lighttime.scenario.link_roles import find_permanent_rows
 from lighttime.scenario.model import ErrorModel, LinkFault
 from lighttime.scenario.outages import draw_outages
 from lighttime.scenario.run_config import Crash
@@ -78,7 +79,7 @@ def draw_rates(
     deviations = values["rate_spread"][links] * (
         2 * _hash_to_uniform(seed, ~hops, passes.start) - 1
     )
-    deviations[passes.end - passes.start >= plan.permanent_duration] = 0
+    deviations[find_permanent_rows(plan, passes)] = 0
     table, rows = clip_to_windows(table, passes.offsets, passes.start, passes.end)
     return _scale_rates(table, (values["rate_factor"][links] * (1 + deviations))[rows])
 
@@ -104,7 +105,7 @@ def draw_damage(plan: Plan, passes: ContactTable, model: ErrorModel, seed: int) 
     start = passes.start + np.select(
         [is_late, is_cut_short], [0, slack], _floor_to_milliseconds(slack * position_draw)
     )
-    rows = np.flatnonzero(~is_intact & (duration < plan.permanent_duration) & (length > 0))
+    rows = np.flatnonzero(~is_intact & ~find_permanent_rows(plan, passes) & (length > 0))
     return select_rows(passes, rows, start=start[rows], end=(start + length)[rows])
 
 

@@ -9,6 +9,7 @@ from lighttime.plan.constants import MILLISECOND, NEVER
 from lighttime.plan.model import ContactTable, Flow, Schedule
 from lighttime.plan.submissions import attach_submissions
 from lighttime.scenario.intervals import clip_to_windows, find_passes, select_rows
+from lighttime.scenario.link_roles import find_wired_links, set_wired_links
 from lighttime.scenario.model import LinkFault, Scenario, UncutContacts
 from lighttime.scenario.run_config import Crash, PlanRevision
 
@@ -106,7 +107,7 @@ def shift_scenario(scenario: Scenario, start: int) -> Scenario:
     )
     return replace(
         scenario,
-        plan=plan,
+        plan=set_wired_links(plan, find_wired_links(scenario.plan)),
         actual=scenario.actual and _shift_contacts(scenario.actual, start),
         faults=_shift_faults(scenario.faults, start, plan.contacts),
         crashes=_shift_crashes(scenario.crashes, start),

@@ -17,7 +17,8 @@ from lighttime.scenario.contact_list import (
     reindex_contacts,
 )
 from lighttime.scenario.formats.times import describe_plan_time
-from lighttime.scenario.intervals import overlay_contacts, select_rows
+from lighttime.scenario.intervals import find_passes, overlay_contacts, select_rows
+from lighttime.scenario.link_roles import find_permanent_rows
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.revisions import PlanUpdate, describe_absent_additions
 from lighttime.scenario.run_config import PlanRevision
@@ -91,9 +92,8 @@ def describe_partial_updates(
 
 def find_logged_period(plan: Plan, table: ContactTable) -> tuple[int, int]:
     """Return the first start and last end of `table`, without permanent links if it has others."""
-    contacts = plan.contacts
-    durations = np.bincount(contacts.link, contacts.end - contacts.start, len(plan.link_source))
-    is_scheduled = (durations < plan.permanent_duration)[table.link]
+    passes = find_passes(plan.contacts)
+    is_scheduled = ~np.isin(table.link, passes.link[find_permanent_rows(plan, passes)])
     rows = is_scheduled if is_scheduled.any() else slice(None)
     return int(table.start[rows].min(initial=plan.end)), int(table.end[rows].max(initial=0))
 

@@ -59,6 +59,7 @@ class _PlanFields(msgspec.Struct):
     fragment_count_limits: tuple[int, ...] = ()
     type_properties: dict[str, LinkType] = {}
     has_linear_delays: bool = False
+    wired_link_keys: tuple[int, ...] | None = None
 
 
 class _RunConfigFields(msgspec.Struct):

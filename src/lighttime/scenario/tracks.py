@@ -3,6 +3,7 @@
 import numpy as np
 
 from lighttime.plan.model import ContactTable, IntArray, Plan
+from lighttime.scenario.link_roles import find_permanent_rows
 
 
 def _find_passes_at(passes: ContactTable, links: IntArray, times: IntArray) -> IntArray:
@@ -31,6 +32,7 @@ def _match_opposite_passes(plan: Plan, passes: ContactTable, rows: IntArray) -> 
     """
     matches, best_scores = rows.copy(), np.zeros(len(rows))
     opposite_links = _list_opposite_links(plan)[:, passes.link[rows]]
+    is_scheduled = ~find_permanent_rows(plan, passes)
     for sign in (0, 1, -1):
         start, end = (
             column[rows] + sign * passes.delay[rows] for column in (passes.start, passes.end)
@@ -40,8 +42,7 @@ def _match_opposite_passes(plan: Plan, passes: ContactTable, rows: IntArray) -> 
             other_start, other_end = passes.start[others], passes.end[others]
             overlap = np.minimum(end, other_end) - np.maximum(start, other_start)
             scores = overlap / (np.maximum(end, other_end) - np.minimum(start, other_start))
-            is_scheduled = other_end - other_start < plan.permanent_duration
-            is_better = (others >= 0) & is_scheduled & (scores > best_scores)
+            is_better = (others >= 0) & is_scheduled[others] & (scores > best_scores)
             matches[is_better], best_scores[is_better] = others[is_better], scores[is_better]
     return matches
 

@@ -17,9 +17,10 @@ from lighttime.scenario.acquisition import (
     remove_acquisitions,
     remove_actual_acquisitions,
 )
-from lighttime.scenario.antennas import find_blocked_time, find_wired_links
+from lighttime.scenario.antennas import find_blocked_time
 from lighttime.scenario.intervals import subtract_contacts
 from lighttime.scenario.later_start import restore_start, shift_scenario
+from lighttime.scenario.link_roles import find_wired_links, set_wired_links
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.revisions import merge_revisions
 
@@ -27,14 +28,17 @@ from lighttime.scenario.revisions import merge_revisions
 def reduce_to_usable_time(scenario: Scenario, default_acquisition_time: int = 0) -> Scenario:
     """Apply `antennas` and acquisition times to `scenario`, whose contacts are as scheduled."""
     plan, actual = scenario.plan, scenario.actual
+    if scenario.revisions:
+        wired_links = find_wired_links(merge_revisions(plan, scenario.revisions))
+        plan = set_wired_links(plan, wired_links)
     tables = [plan.contacts, actual, *(revision.contacts for revision in scenario.revisions)]
     if not (
         default_acquisition_time
         or any(node.antennas for node in plan.nodes)
         or any(table and table.acquisition_time is not None for table in tables)
     ):
-        return scenario
-    wired_links = find_wired_links(merge_revisions(plan, scenario.revisions))
+        return replace(scenario, plan=plan)
+    wired_links = find_wired_links(plan)
     link_defaults = np.full(len(plan.link_source), default_acquisition_time)
     if len(wired_links) < len(link_defaults):
         link_defaults[wired_links] = 0

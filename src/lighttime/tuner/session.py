@@ -322,8 +322,7 @@ class TuningSession:
                 f"{describe_size(corrected.missed_bytes)} missed."
             )
         if self._options.tolerated_losses:
-            losses, verdict = self._losses.replay_tolerated(result.settings)
-            is_survived = all(outcome.is_on_time for outcome in losses.values())
+            losses, verdict, is_survived = self._losses.replay_tolerated(result.settings)
             (result.tolerance if is_survived else result.refusals).append(verdict)
             outcomes |= losses
         return outcomes

@@ -23,7 +23,7 @@ from lighttime.scenario.damage import tabulate_link_models
 from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.learning.estimators import Damage, estimate_failures
-from lighttime.tuner.learning.link_estimates import LinkEstimates
+from lighttime.tuner.learning.link_estimates import LinkEstimates, remove_permanent_time
 from lighttime.tuner.learning.plan_comparison import estimate_plan_links
 from lighttime.tuner.learning.planned_passes import PlannedPasses, count_damage_shares
 from lighttime.tuner.learning.runs import MeasuredRun
@@ -138,10 +138,10 @@ def _list_damage(plan: Plan, outages: pl.DataFrame) -> Iterator[Damage]:
     damaged = outages.group_by("link", "pass_start", "pass_end").agg(
         pl.col("start").min(), pl.col("end").max(), length=(pl.col("end") - pl.col("start")).sum()
     )
-    for _, pass_start, pass_end, start, end, length in damaged.iter_rows():
+    for _, pass_start, pass_end, start, end, length in remove_permanent_time(plan, damaged).rows():
         kind = "late" if start == pass_start else "cut_short" if end == pass_end else "interrupted"
-        if (duration := pass_end - pass_start) < plan.permanent_duration:
-            yield Damage(kind if length < duration else "lost", length / duration)
+        duration = pass_end - pass_start
+        yield Damage(kind if length < duration else "lost", length / duration)
 
 
 def _remove_scripted_outages(scenario: Scenario, outages: pl.DataFrame) -> pl.DataFrame:

@@ -10,6 +10,7 @@ from lighttime.ledger.schema import END, RECEIVE, TRANSMIT
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
 from lighttime.scenario.intervals import find_passes
+from lighttime.scenario.link_roles import find_permanent_rows
 from lighttime.tuner.learning.runs import RecordReader
 
 LOSS_UNIT: Final = 1400  # bytes per segment that a loss rate refers to
@@ -89,6 +90,14 @@ def _list_periods(bursts: pl.DataFrame) -> pl.DataFrame:
     )
 
 
+def remove_permanent_time(plan: Plan, frame: pl.DataFrame) -> pl.DataFrame:
+    """Return the rows of `frame` whose "link" and "pass_start" are those of a scheduled pass."""
+    passes = find_passes(plan.contacts)
+    keys = pl.DataFrame({"link": passes.link, "pass_start": passes.start})
+    keys = keys.filter(find_permanent_rows(plan, passes)).cast(frame.select(keys.columns).schema)
+    return frame.join(keys, on=keys.columns, how="anti", maintain_order="left")
+
+
 def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader) -> LinkEstimates:
     size, received = pl.col("size"), pl.col("received")
     is_silent, pass_key = received == 0, ("link", "pass_start")
@@ -132,8 +141,7 @@ def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader
         *pass_key, "pass_end", start=cut_start, end=cut_start + length
     )
     outages = pl.concat([outages, cuts])
-    used_passes = bursts.filter(pl.col("pass_end") - pl.col("pass_start") < plan.permanent_duration)
-    passes = used_passes.select(pass_key).unique()
+    passes = remove_permanent_time(plan, bursts.select(pass_key).unique())
     return LinkEstimates(
         links, _list_periods(bursts), outages.unique().sort("link", "start"), passes
     )

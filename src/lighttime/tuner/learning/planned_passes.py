@@ -9,6 +9,7 @@ from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
 from lighttime.scenario.conditions import DAMAGE_KINDS, ErrorModel, OutageModel
 from lighttime.scenario.damage import sample_actual_contacts
 from lighttime.scenario.intervals import clip_to_windows, find_passes, subtract_contacts
+from lighttime.scenario.link_roles import find_permanent_rows
 
 LOST, LATE, CUT_SHORT, INTERRUPTED, INTACT = range(len(DAMAGE_KINDS) + 1)
 MIN_DAMAGE_FRACTION: Final = 0.02  # of a pass; less is the jitter of its logged times
@@ -35,7 +36,7 @@ class PlannedPasses:
         self._plan, self._scheduled = plan, plan.get_scheduled_plan()
         self._resolution = resolution
         self.passes = passes = find_passes(self._scheduled.contacts)
-        self.is_permanent = passes.end - passes.start >= self._scheduled.permanent_duration
+        self.is_permanent = find_permanent_rows(self._scheduled, passes)
         usable, indexes = self.assign_passes(plan.contacts)
         self.volumes = self.sum_by_pass(indexes, compute_volumes(usable))
         self.usable_times = self.sum_by_pass(indexes, usable.end - usable.start)

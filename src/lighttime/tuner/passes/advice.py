@@ -10,6 +10,7 @@ from lighttime.replay.outcome import Outcome
 from lighttime.scenario.change_types import Change, NewContact
 from lighttime.scenario.link_types import compute_channel_rate
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.unavailable_time import get_present
 from lighttime.tuner.passes.inventory import PassInventory, Track, describe_track, group_tracks
 from lighttime.tuner.passes.shortlist import Shortlist
 
@@ -55,7 +56,7 @@ def list_candidate_requests(
     With `keeps_draws` the parts form a branch, in which a new link does not change the segment
     losses of the others. A branch draws its own samples, so they lack what `tune` has measured.
     """
-    time = scenario.branch.time if scenario.branch else 0
+    time = get_present(scenario)
     keeps_draws &= not scenario.scripted_changes  # no branch can precede them
     inventory = PassInventory(scenario, time)
     if not (tracks := inventory.list_candidates(group_tracks(plan, scenario.candidate_contacts))):
@@ -79,6 +80,6 @@ def list_candidate_requests(
             time=time if keeps_draws or scenario.branch else None,
             new_contacts=track.contacts,
         )
-        for track in inventory.allocate_antennas(ranked)
-        if track.contacts
+        for parts in inventory.allocate_antennas(ranked)
+        for track in parts
     ]

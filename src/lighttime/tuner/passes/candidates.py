@@ -41,11 +41,12 @@ def read_candidates(
             contacts, warnings = _read_contacts(path, inventory)
         warnings = files.shorten_paths(warnings)
     tracks = group_tracks(inventory.scenario.plan, contacts)
-    candidates = inventory.list_candidates(tracks)
-    if count := len(tracks) - len(candidates):
+    groups = inventory.divide_candidates(tracks)
+    candidates = [part for parts in groups for part in parts]
+    if count := groups.count([]):
         warnings.append(
             f"skipped {count:,} of {format_count(len(tracks), 'candidate')}: past, after the "
-            "plan's end, already planned or without a free antenna"
+            "plan's end, already planned, cancelled or without a free antenna"
         )
     if count := sum(len({item.source for item in track.contacts}) < 2 for track in tracks):
         warnings.append(

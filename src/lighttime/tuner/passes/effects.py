@@ -65,10 +65,10 @@ def measure_requests(
     kept, *groups = list_request_cases(requested, seeds)
     results = [
         _measure_pass(trials, track, kept, removed)
-        for track, removed in zip(
+        for parts, removed in zip(
             trials.inventory.allocate_antennas(requested), groups, strict=True
         )
-        if track.contacts
+        for track in parts
     ]
     return sorted(results, key=_get_value, reverse=True)
 

@@ -1,36 +1,47 @@
 """The two-way passes that can be requested or released, and the changes that do so."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from copy import deepcopy
 from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.delay_steps import round_receive_time
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.scenario.antennas import (
     AntennaUse,
     NodeAntennas,
     create_antennas,
-    find_wired_links,
     reserve_antennas,
 )
 from lighttime.scenario.change_types import Change, NewContact
 from lighttime.scenario.faults import find_links
 from lighttime.scenario.formats.times import describe_plan_time
-from lighttime.scenario.intervals import find_passes, subtract_contacts
+from lighttime.scenario.intervals import find_passes, select_rows, subtract_contacts
+from lighttime.scenario.link_roles import find_permanent_rows, find_stations, find_wired_links
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.schema import CancellationTable
 from lighttime.scenario.tracks import find_tracks
+from lighttime.scenario.unavailable_time import list_cancellations
+from lighttime.tuner.passes.periods import (
+    Period,
+    get_file_offset,
+    remove_file_periods,
+    remove_periods,
+    split_at_cuts,
+)
+
+_Link = tuple[int, int, int]  # source, destination and type
 
 
 class Track(NamedTuple):
     """One pass between two nodes: its contacts in both directions, in transmit times."""
 
     contacts: tuple[NewContact, ...]
+    is_partial: bool = False  # its view period has a further link, which is not requested
 
     @property
     def start(self) -> int:
@@ -50,19 +61,30 @@ class Track(NamedTuple):
         return sum((item.end - item.start) * item.rate for item in self.contacts) // (8 * SECOND)
 
 
+def _describe_links(plan: Plan, track: Track) -> str:
+    if not track.is_partial:
+        return "<->".join(plan.nodes[node].name for node in track.nodes)
+    links = sorted({item[:3] for item in track.contacts})
+    has_types = len(plan.link_types) > 1
+    return ", ".join(
+        plan.format_hop(source, destination) + f" ({plan.link_types[link_type]})" * has_types
+        for source, destination, link_type in links
+    )
+
+
 def describe_track(scenario: Scenario, track: Track) -> tuple[str, str, str]:
     """Return the nodes, the start and the end of `track`, in the times of the scenario's files."""
     plan, reference = scenario.plan, scenario.time_reference
 
     def convert_time(contact: NewContact, time: int) -> int:
-        if contact.destination in reference and contact.source not in reference:
-            time += contact.delay
+        if offset := get_file_offset(contact, reference):
+            time += offset
             if plan.has_linear_delays:
                 time = round_receive_time(time, contact.delay)
         return time + scenario.start * (not plan.has_epoch)
 
     return (
-        "<->".join(plan.nodes[node].name for node in track.nodes),
+        _describe_links(plan, track),
         describe_plan_time(plan, min(convert_time(item, item.start) for item in track.contacts)),
         describe_plan_time(plan, max(convert_time(item, item.end) for item in track.contacts)),
     )
@@ -118,6 +140,7 @@ def build_contact_plan(plan: Plan, contacts: Sequence[NewContact]) -> Plan:
         link_type=link_type.copy(),
         contacts=ContactTable(offsets, burst=np.ones_like(columns["start"]), **columns),
         schedule=None,
+        wired_link_keys=(),
     )
 
 
@@ -132,22 +155,6 @@ def group_tracks(plan: Plan, contacts: Iterable[NewContact]) -> list[Track]:
         members[track].append(row)
     tracks = [Track(tuple(items)) for items in members.values()]
     return sorted(tracks, key=lambda track: (track.start, track))
-
-
-def _remove_periods(contact: NewContact, periods: list[tuple[int, int]]) -> Iterator[NewContact]:
-    """Yield the parts of `contact` outside the sorted, disjoint `periods`."""
-    starts = [contact.start, *(end for _, end in periods)]
-    for start, end in zip(starts, [*(start for start, _ in periods), contact.end], strict=True):
-        if (start := max(start, contact.start)) < (end := min(end, contact.end)):
-            yield contact._replace(start=start, end=end)
-
-
-def _find_stations(scenario: Scenario) -> set[int]:
-    """Return the nodes of `time_reference` and of the ground network."""
-    plan = scenario.plan.get_scheduled_plan()
-    links = find_wired_links(plan)
-    ends = np.append(plan.link_source[links], plan.link_destination[links])
-    return {*scenario.time_reference, *ends.tolist()}
 
 
 class PassInventory:
@@ -176,8 +183,8 @@ class PassInventory:
             for use in pools[node].list_uses(contact.link_type, node == source, peer, shift, shift)
         ]
 
-    def _remove_planned_time(self, contact: NewContact) -> Iterator[NewContact]:
-        plan, table, periods = self._plan, self._plan.contacts, []
+    def _list_planned_periods(self, contact: NewContact) -> list[Period]:
+        plan, table = self._plan, self._plan.contacts
         for link in plan.find_links(contact.source, contact.destination):
             if plan.link_type[link] == contact.link_type:
                 first, last = table.offsets[link : link + 2]
@@ -185,40 +192,85 @@ class PassInventory:
                     first + table.end[first:last].searchsorted(contact.start, "right"),
                     first + table.start[first:last].searchsorted(contact.end),
                 )
-                periods = [*zip(table.start[rows].tolist(), table.end[rows].tolist(), strict=True)]
-        future = contact._replace(
-            start=max(contact.start, self.time), end=min(contact.end, plan.end)
-        )
-        return _remove_periods(future, periods)
+                return [*zip(table.start[rows].tolist(), table.end[rows].tolist(), strict=True)]
+        return []
 
-    def allocate_antennas(self, tracks: Iterable[Track]) -> list[Track]:
-        """Return the parts of `tracks` that find free antennas, in the order of `tracks`.
+    def _list_cancelled_periods(self, tracks: Sequence[Track]) -> dict[_Link, list[Period]]:
+        periods = defaultdict[_Link, list[Period]](list)
+        if rows := remove_overlaps(item for track in tracks for item in track.contacts):
+            links = sorted({item[:3] for item in rows})
+            for item in list_cancellations(self.scenario, build_contact_plan(self._plan, rows)):
+                for link in item.links:
+                    periods[links[link]].append((item.start, item.end))
+        return periods
 
-        Planned passes keep their antennas. A track without any such part has no contacts.
-        """
-        tracks = list(tracks)
-        nodes = {node for track in tracks for node in track.nodes}
-        pools = {node: deepcopy(self._pools[node]) for node in nodes & self._pools.keys()}
-
-        def reserve_parts(contact: NewContact) -> Iterator[NewContact]:
-            uses = self._list_uses(pools, contact)
-            return _remove_periods(contact, reserve_antennas(uses, contact.start, contact.end))
-
-        return [
-            Track(tuple(part for contact in track.contacts for part in reserve_parts(contact)))
-            for track in tracks
+    def _select_future(self, track: Track) -> Track:
+        """Return `track` from the file time at which no direction transmits before `time`."""
+        reference, end = self.scenario.time_reference, self._plan.end
+        periods = [
+            (-NEVER, min(item.end, self.time) + get_file_offset(item, reference))
+            for item in track.contacts
+            if item.start < self.time
         ]
-
-    def list_candidates(self, tracks: Iterable[Track]) -> list[Track]:
-        """Return the parts of `tracks` from `time` on that are unplanned and have an antenna."""
-        unplanned = (
-            Track(
-                tuple(part for item in track.contacts for part in self._remove_planned_time(item))
-            )
-            for track in tracks
+        future = remove_file_periods(track.contacts, periods, reference)
+        return Track(
+            tuple(part for item in future for part in remove_periods(item, [(end, NEVER)]))
         )
-        free = (self.allocate_antennas([track])[0] for track in unplanned if track.contacts)
-        return [track for track in free if track.contacts]
+
+    def _reserve_track(self, pools: dict[int, NodeAntennas], track: Track) -> Track:
+        """Reserve the file times at which all directions of one link type have their antennas.
+
+        Otherwise the stated start and end would take another pass's antenna for a light time.
+        """
+        reference, busy = self.scenario.time_reference, defaultdict[int, list[Period]](list)
+        for item in track.contacts:
+            for pool, peer, shift, _ in self._list_uses(pools, item):
+                offset = get_file_offset(item, reference) - shift
+                periods = pool.find_busy_intervals(peer, item.start + shift, item.end + shift)
+                busy[item.link_type] += [(start + offset, end + offset) for start, end in periods]
+        contacts = tuple(
+            part
+            for item in track.contacts
+            for part in remove_file_periods([item], busy[item.link_type], reference)
+        )
+        for item in contacts:
+            reserve_antennas(self._list_uses(pools, item), item.start, item.end)
+        return track._replace(contacts=contacts)
+
+    def _split_track(self, whole: Track, kept: Track) -> list[Track]:
+        parts = split_at_cuts(whole.contacts, kept.contacts, self.scenario.time_reference)
+        return [Track(rows, whole.is_partial or is_partial) for rows, is_partial in parts if rows]
+
+    def _reserve_tracks(self, tracks: Sequence[Track]) -> list[Track]:
+        nodes = {node for track in tracks if track.contacts for node in track.nodes}
+        pools = {node: deepcopy(self._pools[node]) for node in nodes & self._pools.keys()}
+        return [self._reserve_track(pools, track) for track in tracks]
+
+    def allocate_antennas(self, tracks: Sequence[Track]) -> list[list[Track]]:
+        """Return the parts of each of `tracks` that find free antennas, in the order of `tracks`.
+
+        Planned passes keep their antennas.
+        """
+        return [*map(self._split_track, tracks, self._reserve_tracks(tracks))]
+
+    def divide_candidates(self, tracks: Sequence[Track]) -> list[list[Track]]:
+        """Return the future parts of each track: not planned or cancelled, and with an antenna."""
+        cancelled = self._list_cancelled_periods(tracks)
+
+        def list_parts(track: Track) -> list[Track]:
+            available = tuple(
+                part
+                for item in track.contacts
+                for part in remove_periods(
+                    item, self._list_planned_periods(item) + cancelled[item[:3]]
+                )
+            )
+            return self._split_track(track, *self._reserve_tracks([Track(available)]))
+
+        return [list_parts(self._select_future(track)) for track in tracks]
+
+    def list_candidates(self, tracks: Sequence[Track]) -> list[Track]:
+        return [part for parts in self.divide_candidates(tracks) for part in parts]
 
     def list_releasable(self, pattern: str | None) -> list[Track]:
         """Return the planned passes on the links of `pattern` that have not begun at `time`.
@@ -231,15 +283,12 @@ class PassInventory:
         if pattern is not None:
             links &= set(find_links(pattern, None, plan))
         else:
-            stations = _find_stations(self.scenario)
+            stations = find_stations(self.scenario)
             is_station = np.isin([plan.link_source, plan.link_destination], [*stations])
             links = links & set(np.flatnonzero(is_station.any(axis=0)).tolist()) or links
         hops = {frozenset((plan.link_source[link], plan.link_destination[link])) for link in links}
-        contacts = [
-            item
-            for item in list_contacts(plan, passes)
-            if frozenset(item[:2]) in hops and item.end - item.start < plan.permanent_duration
-        ]
+        passes = select_rows(passes, np.flatnonzero(~find_permanent_rows(plan, passes)))
+        contacts = [item for item in list_contacts(plan, passes) if frozenset(item[:2]) in hops]
         added = branch.change.new_contacts if branch else ()  # no cancellation removes them
 
         def is_added(item: NewContact) -> bool:
@@ -254,7 +303,8 @@ class PassInventory:
     def build_change(self, requested: Sequence[Track], released: Iterable[Track] = ()) -> Change:
         """Where passes of `requested` compete for an antenna, the first one gets it."""
         plan = self._plan
-        contacts = [item for track in self.allocate_antennas(requested) for item in track.contacts]
+        tracks = [track for parts in self.allocate_antennas(requested) for track in parts]
+        contacts = [item for track in tracks for item in track.contacts]
         cancellations = (
             CancellationTable(
                 f"{plan.nodes[item.source].name}->{plan.nodes[item.destination].name}",

@@ -6,11 +6,10 @@ from dataclasses import dataclass
 from itertools import cycle
 from typing import Final, Literal
 
-import numpy as np
 from msgspec import structs
 
 from lighttime.analysis.formatting import join_names
-from lighttime.plan.constants import MAX_SHORT_DELAY, MINUTE, SECOND
+from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size, format_duration
@@ -22,8 +21,11 @@ from lighttime.replay.worker import Trial, build_trial_model, list_trials
 from lighttime.scenario.changes import Change
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import find_passes
+from lighttime.scenario.link_roles import find_stations
+from lighttime.scenario.model import Scenario
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.tracks import find_tracks
+from lighttime.scenario.unavailable_time import get_present
 from lighttime.tuner.search.combinations import Combination
 from lighttime.tuner.search.stages import Outcomes, measure_samples
 
@@ -60,29 +62,17 @@ def describe_pass(plan: Plan, item: Pass) -> str:
     return f"{names} at {describe_plan_time(plan, item.start)}"
 
 
-def _list_lost_passes(plan: Plan, outcome: Outcome) -> list[Change]:
+def _list_lost_passes(plan: Plan, outcome: Outcome, present: int) -> list[Change]:
     passes = find_passes(plan.contacts)
     tracks = find_tracks(plan, passes)
     changes: dict[tuple[int, ...], Change] = {}  # by track
-    for item in outcome.critical_passes:
+    for item in (item for item in outcome.critical_passes if item.start >= present):
         is_current = (passes.start <= item.start) & (item.start < passes.end)
         key = tuple(tracks[is_current & (passes.link == item.link)].tolist())
         lost_pass = list_link_pair(plan, item.link), item.start
         text = f"the pass {describe_pass(plan, item)}"
         changes.setdefault(key, Change(text, group="pass", lost_pass=lost_pass))
     return list(changes.values())
-
-
-def _find_stations(plan: Plan) -> set[int]:
-    """Return the nodes with both scheduled passes and a permanent link of short delay."""
-    passes = find_passes(plan.contacts)
-    is_permanent = passes.end - passes.start >= plan.permanent_duration
-    wired, scheduled = (
-        {*plan.link_source[links].tolist(), *plan.link_destination[links].tolist()}
-        for mask in (is_permanent & (passes.delay <= MAX_SHORT_DELAY), ~is_permanent)
-        for links in [np.unique(passes.link[mask])]
-    )
-    return wired & scheduled
 
 
 def _rank_relays(plan: Plan, outcome: Outcome) -> list[int]:
@@ -112,13 +102,15 @@ def _crash_node(plan: Plan, crash: Crash, text: str) -> Change:
     return Change(text, group="node", kept_counts=own_flows, crash=crash)
 
 
-def _list_losses(plan: Plan, outcome: Outcome, kinds: Collection[LossKind]) -> list[Change]:
-    """Return the losses of `kinds`, those that `outcome` depends on most first."""
-    losses = _list_lost_passes(plan, outcome) if "pass" in kinds else []
-    stations = _find_stations(plan)
+def _list_losses(scenario: Scenario, outcome: Outcome, kinds: Collection[LossKind]) -> list[Change]:
+    """Return the future losses of `kinds`, those that `outcome` depends on most first."""
+    plan, present = scenario.plan, get_present(scenario)
+    losses = _list_lost_passes(plan, outcome, present) if "pass" in kinds else []
+    stations = find_stations(scenario) if "station" in kinds else set()
     for node in _rank_relays(plan, outcome):
-        if "node" in kinds or ("station" in kinds and node in stations):
-            losses.append(_crash_node(plan, Crash(node, 0, plan.end), plan.nodes[node].name))
+        if "node" in kinds or node in stations:
+            crash = Crash(node, present, plan.end - present)
+            losses.append(_crash_node(plan, crash, plan.nodes[node].name))
     return losses
 
 
@@ -177,8 +169,8 @@ class SingleLosses:
         if not (kinds and (outcome := self._replay_scenario(settings, changes))):
             return []
         (trial,) = list_trials(settings, [self.runner.model.own_sample], changes)
-        plan = build_trial_model(self.runner.model, trial).scenario.plan
-        return self._create_samples(_list_losses(plan, outcome, kinds))
+        scenario = build_trial_model(self.runner.model, trial).scenario
+        return self._create_samples(_list_losses(scenario, outcome, kinds))
 
     def list_tolerated(self, settings: Settings, changes: Combination = ()) -> list[Sample]:
         """Return the losses of `tolerated_kinds` that can affect `settings` with `changes`."""
@@ -251,12 +243,18 @@ class SingleLosses:
         samples += self._list_reported(settings) + self.list_tolerated(settings)
         return list_trials(settings, samples)
 
-    def replay_tolerated(self, settings: Settings) -> tuple[Outcomes, str]:
-        """Return the outcome of each loss of `tolerated_kinds`, and the verdict."""
-        outcomes = measure_samples(self.runner, _LABEL, settings, self.list_tolerated(settings))
-        if not outcomes or not (baseline := self._replay_scenario(settings)):
-            return {}, "The plan has nothing of the kinds in --tolerate to lose."
-        scope = f"{len(outcomes):,} single losses"
+    def replay_tolerated(self, settings: Settings) -> tuple[Outcomes, str, bool]:
+        """Return the outcome of each loss of `tolerated_kinds`, the verdict, and if all survive."""
+        if not (baseline := self._replay_scenario(settings)):
+            return {}, "NOT tested: the single losses, because the scenario's replay failed.", False
+        if not (samples := self.list_tolerated(settings)):
+            return {}, "The plan has nothing of the kinds in --tolerate to lose.", True
+        outcomes = measure_samples(self.runner, _LABEL, settings, samples)
+        stresses = {sample: sample.stress for sample in samples if sample.stress}
+        scope = f"{len(stresses):,} single losses"
+        if "station" in self.tolerated_kinds and "node" not in self.tolerated_kinds:
+            names = [item.description for item in stresses.values() if item.crash]
+            scope += f" (stations: {join_names(names) or 'none'})"
         if "pass" in self.tolerated_kinds and baseline.used_pass_count > len(
             baseline.critical_passes
         ):
@@ -266,8 +264,12 @@ class SingleLosses:
             for sample, outcome in sorted(outcomes.items(), key=lambda item: -item[1].missed_bytes)
             if sample.stress and not outcome.is_on_time
         ]:
-            return outcomes, f"NOT survived, {len(failures):,} of {scope}: {join_names(failures)}."
-        return outcomes, f"Everything is on time after each of {scope}."
+            text = f"NOT survived, {len(failures):,} of {scope}: {join_names(failures)}."
+            return outcomes, text, False
+        if names := [item.description for key, item in stresses.items() if key not in outcomes]:
+            text = f"NOT tested, {len(names):,} of {scope}, whose replays failed"
+            return outcomes, f"{text}: {join_names(names)}.", False
+        return outcomes, f"Everything is on time after each of {scope}.", True
 
     def rank_losses(self, settings: Settings) -> list[Contingency]:
         """Return the effect of each loss, worst first, unless the scenario misses anything."""

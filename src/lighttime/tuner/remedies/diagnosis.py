@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import structs
 
 from lighttime.analysis.formatting import join_names
+from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
@@ -17,8 +18,8 @@ from lighttime.replay.runner import InlineExecutor, Observer, OutOfTimeError, op
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.worker import Trial, build_trial_config, list_trials
 from lighttime.scenario.changes import Change, change_settings
-from lighttime.scenario.intervals import select_rows
-from lighttime.scenario.model import Scenario
+from lighttime.scenario.damage import apply_fault
+from lighttime.scenario.model import LinkFault, Scenario
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.solvers.capacity import CapacityBound, compute_submission_bound, describe_bottleneck
 from lighttime.solvers.path_bound import compute_path_bound
@@ -170,13 +171,14 @@ def check_stated_remedies(
 
 
 def _build_sample_plan(model: SampleModel, trial: Trial) -> Plan:
-    """Return the flows and actual contacts of `trial`, without the contacts of a lost node."""
+    """Return the flows and actual contacts of `trial`, without those of a node after its loss."""
     run_config, stress = build_trial_config(model, trial), trial.sample.stress
     plan, contacts = run_config.plan, run_config.actual
     if stress and stress.crash:
         node = stress.crash.node
-        is_intact = (plan.link_source != node) & (plan.link_destination != node)
-        contacts = select_rows(contacts, np.flatnonzero(is_intact[contacts.link]))
+        links = np.flatnonzero((plan.link_source == node) | (plan.link_destination == node))
+        outage = LinkFault(links.tolist(), stress.crash.time, NEVER, outage=True)
+        contacts = apply_fault(contacts, outage)
     return replace(plan, contacts=contacts)
 
 

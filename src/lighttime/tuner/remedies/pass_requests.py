@@ -18,7 +18,10 @@ from lighttime.replay.samples import list_link_names
 from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import find_passes
+from lighttime.scenario.link_roles import find_permanent_rows
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.unavailable_time import get_present, list_cancellations
+from lighttime.tuner.passes.periods import Period, subtract_periods
 from lighttime.tuner.remedies.contingencies import list_link_pair
 from lighttime.tuner.remedies.missed_routes import list_missed_routes
 from lighttime.tuner.remedies.reduction import ADDITION_GROUP, EXTENSION_GROUP
@@ -58,6 +61,11 @@ class PassRequests:
         # Per pass: the period in which the submissions that it could help are underway.
         self._periods = np.tile([0, plan.end], (len(passes.start), 1))
         self._rows = self._rank_passes(outcomes, binding_links)
+        past = [(0, get_present(scenario))]
+        self._unavailable_periods = defaultdict[int, list[Period]](past.copy)  # by link
+        for fault in list_cancellations(scenario, plan):
+            for link in fault.links:
+                self._unavailable_periods[link].append((fault.start, fault.end))
         self._pass_outages = defaultdict[int, list[tuple[int, int]]](list)  # by link
         for fault in scenario.faults:
             for link in fault.links if fault.outage else ():
@@ -93,7 +101,7 @@ class PassRequests:
                     is_nearer = new_ranks < ranks[rows].clip(max=_OTHER_TIME_RANK)
                     self._periods[rows[is_nearer]] = route.start, route.end
                     ranks[rows] = np.minimum(ranks[rows], new_ranks)
-        is_scheduled = passes.end - passes.start < self._plan.permanent_duration
+        is_scheduled = ~find_permanent_rows(self._plan.get_scheduled_plan(), passes)
         rows = np.flatnonzero((ranks < _UNRELATED_RANK) & is_scheduled)
         return [*rows[np.lexsort((rows * _GOLDEN_RATIO % 1, ranks[rows]))].tolist()]
 
@@ -184,7 +192,14 @@ class PassRequests:
         """Repeat the pass in the middle of the longer adjacent gap, within its period."""
         passes = self._passes
         start, end = passes.start.item(row), passes.end.item(row)
-        gaps = (end, self._next_starts.item(row)), (self._previous_ends.item(row), start)
+        links = self._list_pair_links(passes.link.item(row))
+        periods = [period for link in links for period in self._unavailable_periods[link]]
+        gaps = [
+            *subtract_periods(end, self._next_starts.item(row), periods),
+            *subtract_periods(self._previous_ends.item(row), start, periods),
+        ]
+        if not gaps:
+            return Change("")
         first, last = self._periods[row].tolist()
         gap_start, gap_end = max(gaps, key=lambda gap: min(last, gap[1]) - max(first, gap[0]))
         duration = min(end - start, (gap_end - gap_start) // 2) // SECOND * SECOND
@@ -221,6 +236,10 @@ class PassRequests:
             for start, end in self._pass_outages.get(link, ())
         )
 
+    def _is_unavailable(self, contact: AddedContact) -> bool:
+        periods = self._unavailable_periods[contact.link]
+        return any(start < contact.end and contact.start < end for start, end in periods)
+
     def list_requests(self, group: str) -> list[Change]:
         """Return one part per pass, of the kind `group`. Their contacts do not overlap."""
         create_request = {EXTENSION_GROUP: self._extend_pass, ADDITION_GROUP: self._repeat_pass}
@@ -229,7 +248,9 @@ class PassRequests:
         for row in (row for row in self._rows if row not in requested_rows):
             contacts = (request := create_request[group](row)).added_contacts
             if contacts and not any(
-                _has_overlap(requested[item.link], item) or self._can_move_fault(item)
+                _has_overlap(requested[item.link], item)
+                or self._can_move_fault(item)
+                or self._is_unavailable(item)
                 for item in contacts
             ):
                 requests.append(request)
