@@ -16,9 +16,9 @@ if TYPE_CHECKING:
     from lighttime.cluster.launch.control import continue_run as continue_run
     from lighttime.cluster.launch.control import pause_run as pause_run
     from lighttime.cluster.launch.control import set_run_speed as set_run_speed
+    from lighttime.cluster.launch.rehearsal_files import write_rehearsal as write_rehearsal
     from lighttime.cluster.manifest import RunError as RunError
     from lighttime.plan.errors import InputError as InputError
-    from lighttime.replay.rehearsal_files import write_rehearsal as write_rehearsal
     from lighttime.scenario.in_memory import apply_changes as apply_changes
     from lighttime.scenario.in_memory import build_scenario as build_scenario
     from lighttime.scenario.in_memory import save_scenario as save_scenario
@@ -62,7 +62,7 @@ else:
         "sweep_scenario": "tuner.sweep.execution",
         "tune_scenario": "tuner.tuning",
         "watch_run": "watch.server",
-        "write_rehearsal": "replay.rehearsal_files",
+        "write_rehearsal": "cluster.launch.rehearsal_files",
     }
     __all__ = list(_MODULES)
 

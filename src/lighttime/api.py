@@ -28,11 +28,12 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import parse_duration
 from lighttime.scenario.changed_input import load_current_input
-from lighttime.scenario.commands import Command, read_commands
+from lighttime.scenario.commands import Command
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_commands import read_run_commands
 from lighttime.scenario.run_config import PayloadMode, RunConfig
 
 RECORD_KINDS: Final = {
@@ -91,7 +92,7 @@ class Run:
 
     def read_commands(self) -> tuple[Command, ...]:
         """Return the commands of `lighttime control`, in their order."""
-        return read_commands(self.directory)
+        return read_run_commands(self.directory)
 
     def read_submissions(self) -> pl.DataFrame:
         """Return one row per submission, with its times, outcome and path."""

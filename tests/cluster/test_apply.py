@@ -16,9 +16,11 @@ from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.changed_input import CHANGED_INPUTS_PATH
+from lighttime.scenario.commands import COMMAND_LOG_PATH
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
+from lighttime.tuner.scenario_source import load_scenario_or_run
 from tests.support.cluster import (
     find_local_hosts,
     get_node_pids,
@@ -112,6 +114,39 @@ def test_added_contact_reaches_a_node_whose_safe_time_was_beyond_it(testbed, hos
     summary = finish_run(directory, launcher)
     assert summary["bundles"]["delivered"] == 100
     assert summary["digest"] == replay_rehearsal(directory).digest
+
+
+@pytest.mark.parametrize("host_count", [0, 2])
+def test_ledger_and_input_of_a_rehearsal_have_its_commands(testbed, host_count):
+    directory, launcher, _ = start_run(testbed, make_isolated_relay(), host_count)
+    add_pass(directory)
+    summary = finish_run(directory, launcher)
+    archive = testbed.directory / "archives/run"
+    for name in ("ledger", "input"):
+        shutil.copytree(directory / name, archive / name)
+    testbed.run_command("audit", archive, "--require-delivery")
+    assert read_summary(archive)["digest"] == replay_rehearsal(archive).digest == summary["digest"]
+    commands = lighttime.open_run(directory).read_commands()
+    log_path = directory / COMMAND_LOG_PATH
+    for damaged in (log_path.read_text().replace("8000", "3000", 1), "{"):
+        log_path.write_text(damaged)
+        assert lighttime.open_run(directory).read_commands() == commands
+    log_path.unlink()
+
+
+def test_export_has_the_changes_that_only_the_hosts_have_or_is_refused(testbed):
+    directory, launcher, daemons = start_run(testbed, make_isolated_relay(), 3)
+    launcher.kill()
+    add_pass(directory)
+    (directory / COMMAND_LOG_PATH).unlink()
+    lighttime.write_rehearsal(directory, testbed.directory / "replay")
+    assert len(load_scenario(testbed.directory / "replay").scripted_changes) == 1
+    (directory / COMMAND_LOG_PATH).unlink()
+    assert len(load_scenario_or_run(directory).scripted_changes) == 1
+    for daemon in daemons.values():
+        daemon.command.kill()
+    with pytest.raises(InputError, match="cannot read the commands that the run's hosts have"):
+        lighttime.write_rehearsal(directory, testbed.directory / "refused")
 
 
 @pytest.mark.parametrize("name", ["coordinator", "c"])

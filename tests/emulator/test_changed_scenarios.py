@@ -11,10 +11,10 @@ from lighttime.analysis.differences import list_differences
 from lighttime.analysis.explain.counterfactuals import Undo, build_counterfactual
 from lighttime.analysis.explain.failure import Diagnosis, Failure
 from lighttime.analysis.report.run_page import build_run_page
+from lighttime.cluster.launch.rehearsal_files import write_rehearsal
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.units import describe_size
-from lighttime.replay.rehearsal_files import write_rehearsal
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.in_memory import apply_changes, build_scenario

@@ -10,13 +10,12 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.analysis.audit.run_directory import audit_run, summarize_run
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.run_page import build_run_page
+from lighttime.cluster.launch.rehearsal_files import write_rehearsal
 from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger.export import export_ledgers
 from lighttime.plan.constants import BULK, EXPEDITED, MINUTE, NORMAL, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.priority_changes import PriorityChange
-from lighttime.replay.rehearsal_files import write_rehearsal
-from lighttime.scenario.branch_input import load_scenario_or_run
 from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changed_input import CHANGED_INPUTS_PATH, ChangedInputs, load_current_input
 from lighttime.scenario.commands import Command, read_commands
@@ -25,6 +24,7 @@ from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import Crash
 from lighttime.tuner.export.restrictions import restrict_scenario
+from lighttime.tuner.scenario_source import load_scenario_or_run
 from tests.support.finished_runs import get_block
 from tests.support.random_changes import (
     KINDS,

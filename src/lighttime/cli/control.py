@@ -55,7 +55,8 @@ def _execute_action(run_directory: Path, action: Action, value: str, at: str | N
             _print_warnings(warnings)
             return f"The change takes effect at {_describe_time(command)}."
         case Action.EXPORT:
-            from lighttime.replay.rehearsal_files import write_rehearsal  # imports the planner
+            # It imports the planner.
+            from lighttime.cluster.launch.rehearsal_files import write_rehearsal
 
             _print_warnings(write_rehearsal(run_directory, value))
             return f"Wrote the scenario {value}."

@@ -17,7 +17,7 @@ from lighttime.cli.trials import (
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import format_count
-from lighttime.scenario.branch_input import load_scenario_or_run
+from lighttime.tuner.scenario_source import load_scenario_or_run
 from lighttime.tuner.sweep.execution import sweep_scenario
 from lighttime.tuner.sweep.output import FRAME_NAME, PAGE_NAME, TABLE_NAME, format_sweep
 from lighttime.tuner.sweep.result import SweepOptions

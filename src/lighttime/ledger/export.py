@@ -1,5 +1,6 @@
 """Writes nodes' raw records as Parquet, one file per node."""
 
+import base64
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,10 @@ from lighttime.plan.model import IntArray
 FORMAT_VERSION: Final = "3"
 VERSION_KEY: Final = "lighttime.ledger.format_version"
 FORCED_KEY: Final = "lighttime.ledger.is_forced"  # present after `resume --force`
+# The file of this node has the commands of a rehearsal, as Base64, so that no text of theirs can be
+# taken for the checksum.
+COMMANDS_NODE: Final = 0
+COMMANDS_KEY: Final = "lighttime.ledger.commands"
 # Each batch of this many consecutive records is sorted by kind. Version 1 has a single batch.
 BATCH_ROW_COUNT: Final = 1 << 18
 # Small row groups let a reader skip the other kinds by the statistics of the `kind` column.
@@ -38,7 +43,9 @@ def _wrap_columns(columns: IntArray) -> Any:
     return pa.Table.from_arrays(arrays, schema=_SCHEMA)
 
 
-def write_batches(chunks: Iterable[bytes], path: Path, *, is_forced: bool = False) -> Iterator[int]:
+def write_batches(
+    chunks: Iterable[bytes], path: Path, *, is_forced: bool = False, commands: bytes = b""
+) -> Iterator[int]:
     """Write a ledger file. Before each batch, yield how many records it takes from `chunks`."""
     with (
         path.open("wb") as file,
@@ -61,16 +68,27 @@ def write_batches(chunks: Iterable[bytes], path: Path, *, is_forced: bool = Fals
             yield BATCH_ROW_COUNT
         if is_forced:
             writer.add_key_value_metadata({FORCED_KEY: "true"})
+        if commands:
+            writer.add_key_value_metadata({COMMANDS_KEY: base64.b64encode(commands)})
         writer.add_key_value_metadata(
             {VERSION_KEY: FORMAT_VERSION, CHECKSUM_KEY: CHECKSUM_PLACEHOLDER}
         )
     write_checksum(path)
 
 
+def _read_metadata(path: Path) -> dict[bytes, bytes]:
+    with path.open("rb") as file:
+        return pq.read_metadata(file).metadata or {}
+
+
+def read_ledger_commands(path: Path) -> bytes:
+    """Return the `commands` with which the intact file at `path` was written."""
+    return base64.b64decode(_read_metadata(path).get(COMMANDS_KEY.encode(), b""))
+
+
 def is_ledger_forced(path: Path) -> bool:
     """Return whether the intact file at `path` was written with `is_forced`."""
-    with path.open("rb") as file:
-        return FORCED_KEY.encode() in (pq.read_metadata(file).metadata or {})
+    return FORCED_KEY.encode() in _read_metadata(path)
 
 
 def export_ledger(chunks: Iterable[bytes], ledger_directory: Path, node: int) -> None:

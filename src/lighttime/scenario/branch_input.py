@@ -1,29 +1,9 @@
-"""The scenario and the plan time at which `whatif` and `passes` branch."""
-
-from dataclasses import replace
-from pathlib import Path
+"""The plan time and the seeds with which `whatif` and `passes` branch."""
 
 from lighttime.plan.errors import InputError
 from lighttime.scenario.branches import require_later_time
-from lighttime.scenario.changed_input import load_current_input
 from lighttime.scenario.formats.times import describe_plan_time, parse_plan_time
-from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import MAX_SEED, Scenario
-from lighttime.scenario.rebuild import rebuild_scenario
-
-
-def load_scenario_or_run(path: Path | str) -> Scenario:
-    """Load a scenario, or that of the run directory `path`, with the run's seed and settings."""
-    if not Path(path, "input", "replay.json").is_file():
-        return load_scenario(path)
-    run_config = load_current_input(Path(path))
-    warnings = []
-    if run_config.speed is not None:
-        warnings.append(
-            f"{path}: the run was paced; its past is replayed without the bundles of clients, "
-            "and without unscripted failures"
-        )
-    return replace(rebuild_scenario(run_config), warnings=warnings)
 
 
 def parse_branch_time(scenario: Scenario, text: object) -> int:

@@ -22,7 +22,7 @@ from msgspec import structs
 from lighttime.plan.digest import compute_digest
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Flow, IntArray, Node
-from lighttime.scenario.commands import COMMAND_LOG_PATH, Command, read_commands
+from lighttime.scenario.commands import COMMAND_LOG_PATH, Command
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import CHECKSUMS_NAME, load_run_config, save_run_config
 from lighttime.store.errors import DiskFullError
@@ -162,5 +162,7 @@ class ChangedInputs:
 
 
 def load_current_input(directory: Path) -> RunConfig:
-    """Return the input of the run in `directory`, with all the changes of its command log."""
-    return ChangedInputs(directory).load_input(list_changes(read_commands(directory)))
+    """Return the input of the run in `directory`, with the changes of all its commands."""
+    from lighttime.scenario.run_commands import read_run_commands  # node processes avoid PyArrow
+
+    return ChangedInputs(directory).load_input(list_changes(read_run_commands(directory)))

@@ -17,8 +17,9 @@ from lighttime.emulator.samples import NodeSample
 from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.plan.model import ContactTable
 from lighttime.scenario.changed_input import list_changes, load_current_input
-from lighttime.scenario.commands import Command, read_commands
+from lighttime.scenario.commands import Command
 from lighttime.scenario.intervals import find_passes, remove_windows
+from lighttime.scenario.run_commands import read_run_commands
 from lighttime.scenario.run_config import RunConfig
 
 LIVE_STATES: Final = ("starting", "running", "paused", "stalled")
@@ -88,7 +89,7 @@ class Observer:
         delay = time.monotonic_ns() - start_time
         is_sampled = status.state in LIVE_STATES and not manifest.in_process
         samples = self._sample_nodes(manifest, status, statuses, delay) if is_sampled else {}
-        commands = read_commands(self._directory)
+        commands = read_run_commands(self._directory)
         changes = list_changes(commands)
         if self._input is None or self._input.changes != changes:
             self._input = RunInput(load_current_input(self._directory), changes)

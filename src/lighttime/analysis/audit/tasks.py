@@ -38,7 +38,8 @@ from lighttime.plan.garbage_collection import reduce_garbage_collection
 from lighttime.plan.memory import release_free_memory
 from lighttime.plan.model import IntArray
 from lighttime.scenario.changed_input import ChangedInputs, list_changes
-from lighttime.scenario.commands import Command, read_commands
+from lighttime.scenario.commands import Command
+from lighttime.scenario.run_commands import encode_ledger_commands, read_run_commands
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
@@ -144,8 +145,9 @@ def _export_store(task: ExportStore, read_chunks: ChunkReader) -> Steps:
     run_directory = _decode_path(task.run_directory)
     path = get_ledger_path(run_directory / "ledger", task.node)
     chunks = _read_closed_ledger(_decode_path(task.store_directory), read_chunks)
+    commands = encode_ledger_commands(run_directory, task.node)
     with replace_file(path, temporary_path=_choose_staging_path(run_directory)) as staging_path:
-        yield from write_batches(chunks, staging_path, is_forced=task.is_forced)
+        yield from write_batches(chunks, staging_path, is_forced=task.is_forced, commands=commands)
 
 
 class _SuspendedTask:
@@ -211,11 +213,11 @@ class TaskRunner:
     def _get_input(self, run_directory: Path) -> tuple[RunConfig, FlowTable]:
         """Load the input once, however many threads need it."""
         with self._input_lock:
-            return self._load_input(run_directory, read_commands(run_directory))
+            return self._load_input(run_directory, read_run_commands(run_directory))
 
     def _discard_outdated_tasks(self, task: StoreTask) -> None:
         """Make the suspended tasks begin again if an `apply` command has changed the input."""
-        changes = read_commands(_decode_path(task.run_directory))
+        changes = read_run_commands(_decode_path(task.run_directory))
         if changes != self._changes:
             self._changes = changes
             while self._suspended_tasks:

@@ -24,8 +24,8 @@ from lighttime.ledger.reader import Ledger
 from lighttime.plan.constants import NEVER
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_duration
-from lighttime.scenario.commands import read_commands
 from lighttime.scenario.pace import Pace
+from lighttime.scenario.run_commands import read_run_commands
 from lighttime.solvers.arrivals import FlowArrivals
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
@@ -144,7 +144,7 @@ def _describe_projection(run: LiveRun, offer: Record, arrival: int, state: Recor
         f"{describe_duration(remaining)}"
     )
     if speed := run.run_config.speed:
-        pace = Pace(speed, read_commands(run.directory)).segments[-1]
+        pace = Pace(speed, read_run_commands(run.directory)).segments[-1]
         suffix = " after the pause" if pace.is_paused else ""
         text += f" ({describe_duration(remaining / pace.speed)} of wall time{suffix})"
     if arrival > (expiry := offer["created"] + offer["lifetime"]):

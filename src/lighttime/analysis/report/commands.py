@@ -10,8 +10,8 @@ from lighttime.analysis.report.page import Callout, Chart
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.plan.constants import SECOND
 from lighttime.plan.units import format_count
-from lighttime.scenario.commands import read_commands
 from lighttime.scenario.formats.times import format_timestamp
+from lighttime.scenario.run_commands import read_run_commands
 
 _MAX_LISTED_COUNT: Final = 4
 
@@ -24,7 +24,7 @@ class CommandMark(NamedTuple):
 
 def list_command_marks(run: FinishedRun) -> list[CommandMark]:
     """Return the marks by plan time."""
-    commands = read_commands(run.directory)
+    commands = read_run_commands(run.directory)
     marks = [
         CommandMark(
             item.time, f"{item.kind} {item.speed:g}" if item.speed else item.kind, item.unix_time

@@ -9,9 +9,9 @@ from lighttime.analysis.ledger_prefix import RunPrefix, open_prefix
 from lighttime.cluster.errors import RunError
 from lighttime.cluster.host import Host
 from lighttime.cluster.launch.deployment import Deployment
+from lighttime.cluster.launch.host_commands import fetch_commands
 from lighttime.cluster.launch.status import poll_run
 from lighttime.plan.errors import InputError
-from lighttime.scenario.commands import read_commands
 
 
 @contextlib.contextmanager
@@ -24,8 +24,7 @@ def open_live_prefix(run_directory: Path) -> Iterator[RunPrefix]:
         causes = "".join(f", and waits for {cause}" for cause in status.waiting_for[:1])
         advice = "`lighttime resume` completes it" if status.state == "interrupted" else "try again"
         raise InputError(f"{run_directory}: the run is {status.state}{causes}; {advice}")
-    if status.command_count > len(read_commands(run_directory)):
-        raise InputError(f"{run_directory}: it lacks commands that the run's hosts have; try again")
+    fetch_commands(run_directory)
     node_hosts = set(manifest.layout.node_hosts)
     with tempfile.TemporaryDirectory(prefix="lighttime-report-") as name:
 

@@ -12,6 +12,7 @@ from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.placement.layout import Assignment, Layout
 from lighttime.ledger.export import get_ledger_path, write_batches
 from lighttime.plan.file_system import replace_file
+from lighttime.scenario.run_commands import encode_ledger_commands
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
 
@@ -84,9 +85,11 @@ def export_open_ledgers(state: HostState) -> None:
     for node in assignment.get_nodes():
         chunks = read_ledger_chunks(state.get_store_directory(layout.node_names[node]))
         path = get_ledger_path(state.ledger_directory, node)
+        commands = encode_ledger_commands(state.directory, node)
         with contextlib.suppress(StoreError), replace_file(path) as temporary_path:
-            for _ in write_batches(chunks, temporary_path, is_forced=layout.is_forced):
-                pass
+            list(
+                write_batches(chunks, temporary_path, is_forced=layout.is_forced, commands=commands)
+            )
 
 
 def describe_result_damage(run_directory: Path, layout: Layout) -> str:

@@ -12,7 +12,7 @@ from lighttime.plan.errors import InputError
 from lighttime.replay.log import lock_output_directory
 from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
 from lighttime.replay.samples import SampleModel
-from lighttime.scenario.branch_input import load_scenario_or_run, parse_branch_time
+from lighttime.scenario.branch_input import parse_branch_time
 from lighttime.scenario.branch_samples import describe_actual_contacts
 from lighttime.scenario.branches import get_base_scenario
 from lighttime.scenario.model import Scenario
@@ -33,6 +33,7 @@ from lighttime.tuner.passes.result import (
 from lighttime.tuner.passes.shortlist import Shortlist
 from lighttime.tuner.passes.text import count_on_time, extend_page
 from lighttime.tuner.passes.trials import Case, PassTrials, Tracks
+from lighttime.tuner.scenario_source import load_scenario_or_run
 from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.whatif.execution import has_random_replays, list_products, summarize_trials
 from lighttime.tuner.whatif.output import OUTPUT_NAMES, write_outputs

@@ -18,12 +18,12 @@ from lighttime.replay.runner import Observer, TrialRunner, open_runner
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.selection import is_seed_dependent
 from lighttime.replay.worker import list_trials
-from lighttime.scenario.branch_input import load_scenario_or_run
 from lighttime.scenario.changed_files import format_changed_scenario
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_contacts
 from lighttime.scenario.traffic_limit import may_exceed_traffic_limit
+from lighttime.tuner.scenario_source import load_scenario_or_run
 from lighttime.tuner.sweep.minimum import MinimumSearch, find_minimums, list_unseen_samples
 from lighttime.tuner.sweep.output import OUTPUT_NAMES, SCENARIOS_NAME, build_frame, write_outputs
 from lighttime.tuner.sweep.quantities import STEPS_PER_DOUBLING, Quantity, parse_quantity

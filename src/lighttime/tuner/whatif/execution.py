@@ -31,7 +31,6 @@ from lighttime.replay.selection import SIGNIFICANCE_LEVEL
 from lighttime.replay.simulation import TrialResult
 from lighttime.scenario.branch_input import (
     list_sample_seeds,
-    load_scenario_or_run,
     parse_branch_time,
 )
 from lighttime.scenario.branch_samples import describe_actual_contacts
@@ -42,6 +41,7 @@ from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.products import list_priority_changes, split_flows
 from lighttime.tuner.learning.estimators import estimate_probability
+from lighttime.tuner.scenario_source import load_scenario_or_run
 from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.whatif.options_file import OptionsSource, read_options
 from lighttime.tuner.whatif.output import OUTPUT_NAMES, SUMMARY_NAME, write_outputs

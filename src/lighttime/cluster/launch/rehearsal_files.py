@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from lighttime.cluster.launch.host_commands import fetch_commands
 from lighttime.emulator.divergence import find_load_limit
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Flow
@@ -41,6 +42,7 @@ def write_rehearsal(
     run_directory, output_directory = Path(run_directory), Path(output_directory)
     if not (run_directory / "input").is_dir():
         raise InputError(f"{run_directory} is not a run directory")
+    fetch_commands(run_directory)
     run_config = load_current_input(run_directory)
     header = "A rehearsal with its changes, but without the bundles of clients."
     files = format_scenario(rebuild_scenario(run_config), header)

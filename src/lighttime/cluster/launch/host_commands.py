@@ -1,0 +1,30 @@
+"""Completes the command log of a run directory whose run may be in progress on other hosts."""
+
+import contextlib
+from pathlib import Path
+
+from lighttime.cluster.launch.command_registers import VoterRegister
+from lighttime.cluster.manifest import MANIFEST_NAME, open_run
+from lighttime.plan.errors import InputError
+from lighttime.scenario.commands import read_commands
+
+
+def fetch_commands(run_directory: Path) -> None:
+    """Add the voters' commands to the log in `run_directory`, or raise InputError."""
+    if not (run_directory / MANIFEST_NAME).exists():
+        return
+    with open_run(run_directory, None) as (directory, manifest):
+        if manifest.layout.speed is None or not manifest.layout.hosts or manifest.closed_nodes:
+            return
+        with contextlib.closing(VoterRegister(directory, manifest)) as register:
+            try:
+                commands = register.read_log().commands
+            except InputError as error:
+                raise InputError(
+                    f"{run_directory}: cannot read the commands that the run's hosts have: {error}"
+                ) from error
+            register.record_log(commands)
+        if len(read_commands(directory)) < len(commands):
+            raise InputError(
+                f"{run_directory}: it lacks commands that the run's hosts have, and is not writable"
+            )

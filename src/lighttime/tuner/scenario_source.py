@@ -1,0 +1,26 @@
+"""The scenario of a command that also takes a run directory."""
+
+from dataclasses import replace
+from pathlib import Path
+
+from lighttime.scenario.changed_input import load_current_input
+from lighttime.scenario.loader import load_scenario
+from lighttime.scenario.model import Scenario
+from lighttime.scenario.rebuild import rebuild_scenario
+
+
+def load_scenario_or_run(path: Path | str) -> Scenario:
+    """Load a scenario, or that of the run directory `path`, with the run's seed and settings."""
+    if not Path(path, "input", "replay.json").is_file():
+        return load_scenario(path)
+    from lighttime.cluster.launch.host_commands import fetch_commands  # slow to import
+
+    fetch_commands(Path(path))
+    run_config = load_current_input(Path(path))
+    warnings = []
+    if run_config.speed is not None:
+        warnings.append(
+            f"{path}: the run was paced; its past is replayed without the bundles of clients, "
+            "and without unscripted failures"
+        )
+    return replace(rebuild_scenario(run_config), warnings=warnings)
