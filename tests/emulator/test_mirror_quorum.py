@@ -6,17 +6,20 @@ import signal
 import threading
 import time
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from lighttime.emulator.mirror import link
 from lighttime.emulator.mirror.client import MirrorClient
+from lighttime.emulator.mirror.sessions import SessionClient
 from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.store.disk import DiskStore
-from lighttime.store.errors import StoreError
+from lighttime.store.errors import FencedError, StoreError
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity
 from lighttime.store.ledger_archive import read_ledger_chunks
+from lighttime.store.quorum import ReplicaSelection
 from tests.support.cluster import wait_until
 from tests.support.mirror_faults import SLOW_SYNC_SECONDS, create_guard, serve_faulty_mirrors
 from tests.support.mirror_host import KEY, MirrorHost, list_child_pids
@@ -74,6 +77,12 @@ class Replicas:
     def verify_recovery(self, name):
         with closing(self.create_store(name)) as store:
             self.workload.verify_recovery(store)
+
+    def is_serving(self, name):
+        client = SessionClient("a probe", KEY, "run", lambda _: None)
+        return client._attempt_session(
+            self.hosts[name].address, lambda _: None, client._open_connection
+        )
 
     def set_fault(self, name, fault, is_active):
         host = self.hosts[name]
@@ -209,6 +218,94 @@ def test_spare_reveals_the_restore_of_a_store_and_its_other_mirror(
         replicas.set_fault("d", "dead", True)
         threading.Timer(2, replicas.set_fault, ("d", "dead", False)).start()
     replicas.verify_recovery("a")
+
+
+def test_new_mirror_that_lacks_the_frame_which_adds_it_completes_a_read_quorum(
+    replicas, monkeypatch
+):
+    def drop_adding_frame(self, frame, enqueue_frame=link.MirrorLink.enqueue_frame):
+        if not (self.address.host == "d" and "d" in [member.host for member in frame.members]):
+            enqueue_frame(self, frame)
+
+    monkeypatch.setattr(link.MirrorLink, "enqueue_frame", drop_adding_frame)
+    with replicas.open_new_store(replacement_timeout=1) as store:
+        replicas.set_fault("b", "dead", True)
+        wait_until(lambda: store._writer.is_counted("d"), "the spare is a member")
+        replicas.set_fault("d", "dead", True)
+    monkeypatch.undo()
+    replicas.set_fault("d", "dead", False)
+    replicas.verify_recovery("empty")
+    replicas.set_fault("b", "dead", False)
+
+
+def test_moved_node_asks_the_unplanned_mirror_on_its_own_host(replicas, tmp_path):
+    with replicas.open_new_store(replacement_timeout=1) as store:
+        replicas.set_fault("b", "dead", True)
+        wait_until(lambda: store._writer.is_counted("d"), "the spare is a member")
+        replicas.set_fault("c", "dead", True)
+        replicas.commit_steps(store, 5)
+    for name in "bc":
+        replicas.set_fault(name, "dead", False)
+    _, c, d = (host.address for host in replicas.hosts.values())
+    client = MirrorClient([c], KEY, "run", 0, 1, host="d", other_addresses=[c, d])
+    identity = ReplicaIdentity("run", 0, "d", 1)
+    store = DiskStore(tmp_path / "moved", replicator=client, identity=identity, required_epoch=0)
+    with closing(store):
+        replicas.workload.verify_recovery(store)
+
+
+def interrupt_recovery_at_the_spare(replicas, tmp_path, monkeypatch):
+    def exit_process(selection, host, replica, add_replica=ReplicaSelection.add_replica):
+        if host == "d":
+            raise SystemExit
+        add_replica(selection, host, replica)
+
+    with replicas.open_new_store():
+        pass
+    (tmp_path / "a.version").unlink()  # the host has rebooted
+    for name in "bc":
+        replicas.set_fault(name, "dead", True)
+    with monkeypatch.context() as patches, pytest.raises(SystemExit):
+        patches.setattr(ReplicaSelection, "add_replica", exit_process)
+        replicas.create_store().recover()
+    for name in "bc":
+        replicas.set_fault(name, "dead", False)
+    for name in "bc":  # the successor must not ask the spare
+        wait_until(partial(replicas.is_serving, name), "the mirror server listens")
+
+
+def replace_mirror(replicas):
+    def is_replaced():
+        store._writer.raise_failure()
+        return store._writer.is_counted("d")
+
+    with closing(replicas.create_store(replacement_timeout=1)) as store:
+        replicas.workload.verify_recovery(store)
+        replicas.set_fault("b", "dead", True)
+        try:
+            wait_until(is_replaced, "the spare is a member")
+        finally:
+            replicas.set_fault("b", "dead", False)
+
+
+def test_interrupted_recovery_does_not_fence_its_successor(replicas, tmp_path, monkeypatch):
+    interrupt_recovery_at_the_spare(replicas, tmp_path, monkeypatch)
+    replace_mirror(replicas)
+
+
+def test_node_restarts_above_a_term_that_its_store_has_not_recorded(
+    replicas, tmp_path, monkeypatch
+):
+    interrupt_recovery_at_the_spare(replicas, tmp_path, monkeypatch)
+    (tmp_path / "a" / "term").unlink()  # as after a restore, or in release 0.5.0
+    with pytest.raises(StoreError, match="restarts with a higher one") as error:
+        replace_mirror(replicas)
+    assert not isinstance(error.value, FencedError)
+    with closing(replicas.create_store(replacement_timeout=1)) as store:
+        replicas.workload.verify_recovery(store)
+        replicas.set_fault("b", "dead", True)
+        wait_until(lambda: store._writer.is_counted("d"), "the spare is a member")
+    replicas.set_fault("b", "dead", False)
 
 
 def test_rebooted_store_does_not_wait_for_a_dead_spare(replicas, tmp_path):

@@ -10,6 +10,7 @@ from verification.replica_model.schedules import (
     Action,
     FaultSequence,
     draw_group_restore,
+    draw_mirror_change,
     draw_schedule,
 )
 from verification.replica_model.search import check_schedule, shrink_schedule
@@ -51,8 +52,13 @@ LATE_SPARE = (
 RETURNED_MIRROR = (
     "run; stall_mirror b; back_up a; back_up c; stall_mirror d; restore a +0; restore c"
 )
-# The rule "acknowledged sequence" protects their schedules too, so their tests also disable it.
-COVERED_RULES = {"retained version"}
+KILLED_RECOVERY = "run; pause_server b +0; pause_server c +0; boot a; kill_nodes a +0; unpause"
+# By rule: another one that protects its schedule too, and that its test therefore also disables.
+COVERING_RULES = {
+    "retained version": "acknowledged sequence",
+    "recorded term": "rejected term",
+    "rejected term": "recorded term",
+}
 # For each key of `DEFECTS`, a schedule that is safe only because of that rule.
 SCHEDULES = {
     "majority": (TWO_HOSTS, SPLIT_RUN),
@@ -129,6 +135,16 @@ SCHEDULES = {
         WITH_SPARE._replace(is_detached=True),
         "run; partition d; stall_mirror b; heal +40; partition c; partition a d +0; resume run bc",
     ),
+    "lagging new mirror": (
+        THREE_DETACHED,
+        "run; partition c; stall_mirror c; pause_mirror c +0; heal; crash a +0; resume run bc",
+    ),
+    "unplanned mirror": (
+        SPREAD_MIRRORS._replace(is_directory_local=False),
+        "run; pause c Prepare +0; fail_over c bcd; stall_mirror d; stall_mirror c; unpause",
+    ),
+    "recorded term": (WITH_SPARE, f"{KILLED_RECOVERY}; stall_mirror b"),
+    "rejected term": (WITH_SPARE, f"{KILLED_RECOVERY}; stall_mirror b"),
     "current replica": (TWO_HOSTS, f"{OLD_EPOCH}; resume run a"),
     "newest replica": (TWO_HOSTS, "run; back_up a; restore a"),
     "replacement": (
@@ -184,6 +200,13 @@ def test_no_drawn_group_restore_loses_a_witnessed_bundle():
     assert outcomes["recovered"] > 50, outcomes
 
 
+@pytest.mark.parametrize("has_failovers", [False, True])
+def test_no_drawn_mirror_change_stops_an_intact_run(has_failovers):
+    schedules = (draw_mirror_change(seed, has_failovers=has_failovers) for seed in range(50))
+    outcomes = count_outcomes(schedules)
+    assert outcomes["recovered"] > 40, outcomes
+
+
 def test_no_drawn_failover_loses_or_repeats_a_bundle():
     outcomes = count_outcomes(draw_schedule(seed, has_failovers=True) for seed in range(200))
     assert outcomes["recovered"] > 100, outcomes
@@ -217,14 +240,14 @@ def test_failovers_converge_on_a_serving_epoch(text, expected_server):
 @pytest.mark.parametrize("rule", DEFECTS)
 def test_disabled_rule_causes_a_violation(monkeypatch, rule):
     schedules = list_schedules(*SCHEDULES[rule])
-    if rule in COVERED_RULES:
-        monkeypatch.setattr(*DEFECTS["acknowledged sequence"])
+    if rule in COVERING_RULES:
+        monkeypatch.setattr(*DEFECTS[COVERING_RULES[rule]])
     with monkeypatch.context() as patches:
         patches.setattr(*DEFECTS[rule])
         failing = next((item for item in schedules if check_schedule(item).is_violation), None)
     assert failing
     count_outcomes([failing, *schedules[:5]])
-    if rule in COVERED_RULES:
+    if rule in COVERING_RULES:
         monkeypatch.undo()
         count_outcomes([failing, *schedules[:5]])
 

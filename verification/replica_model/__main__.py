@@ -7,7 +7,12 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from verification.replica_model.schedules import FaultSequence, draw_group_restore, draw_schedule
+from verification.replica_model.schedules import (
+    FaultSequence,
+    draw_group_restore,
+    draw_mirror_change,
+    draw_schedule,
+)
 from verification.replica_model.search import Result, check_schedule, shrink_schedule
 
 
@@ -23,8 +28,10 @@ def main() -> int:
     parser.add_argument("--traces", type=int, default=2, help="per kind of violation")
     parser.add_argument("--failover", action="store_true", help="daemons propose epochs too")
     parser.add_argument("--group-restores", action="store_true", help="of several hosts at once")
+    parser.add_argument("--mirror-changes", action="store_true", help="during changes of epoch")
     options = parser.parse_args()
     generator = draw_group_restore if options.group_restores else draw_schedule
+    generator = draw_mirror_change if options.mirror_changes else generator
     draw = partial(generator, has_failovers=options.failover)
     check = partial(check_seed, draw)
     seeds = range(options.first_seed, options.first_seed + options.count)

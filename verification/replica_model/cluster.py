@@ -71,6 +71,7 @@ class Disk:
     voter: VoterState | None = None
     stores: dict[int, Replica] = field(default_factory=dict)
     watermarks: dict[int, FrameId] = field(default_factory=dict)
+    terms: dict[int, int] = field(default_factory=dict)
     mirrors: dict[int, Replica] = field(default_factory=dict)
     owners: dict[int, Owner] = field(default_factory=dict)
     witnesses: dict[tuple[int, int], WitnessedFrame] = field(default_factory=dict)
@@ -97,6 +98,10 @@ class Disk:
             *(self.get_name(), self.layout.epoch, self.served_epoch),
             *(stores, mirrors, max(epochs, default=NO_EPOCH)),
         )
+
+    def record_term(self, node: int, term: int) -> None:
+        """The steps of `recovery.record_term`."""
+        self.terms[node] = max(term, self.terms.get(node, 0))
 
     def get_replicas(self, is_mirror: bool) -> dict[int, Replica]:
         return self.mirrors if is_mirror else self.stores

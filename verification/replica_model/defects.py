@@ -8,14 +8,15 @@ from lighttime.cluster.consensus import proposer, voter
 from lighttime.cluster.consensus.proposer import Role, Survey, count_voters, survey_voters
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Accept, Restore, apply_request, merge_states
-from lighttime.cluster.placement import commit_extents, epochs, witnesses
+from lighttime.cluster.placement import commit_extents, epochs, mirrors, witnesses
 from lighttime.cluster.placement.epochs import find_required_epoch
 from lighttime.cluster.placement.layout import DirectoryIdentity
 from lighttime.emulator.mirror import ownership
 from lighttime.store import history, quorum, restore_guard
+from lighttime.store.errors import FencedError
 from lighttime.store.history import History
 from lighttime.store.quorum import OWN_REPLICA, ReplicaSelection, ReplicaState
-from verification.replica_model.cluster import Machine
+from verification.replica_model.cluster import Disk, Machine
 
 
 def return_result(result):
@@ -90,6 +91,14 @@ def count_new_mirrors(mirrors, synced_sequences, _, find_sequence=quorum.find_mi
     return find_sequence(mirrors, synced_sequences, 1 << 60)
 
 
+def require_adding_frame(members, hosts, sequence, _, change_mirrors=quorum.change_mirrors):
+    return change_mirrors(members, hosts, sequence, dict.fromkeys(hosts, sequence))
+
+
+def fail_on_any_rejection(*_):
+    raise FencedError("another incarnation has taken over its mirror")
+
+
 def select_first_source(selection):
     items = selection.replicas.items()
     return next((host for host, replica in items if selection._is_current(replica)), None)
@@ -134,6 +143,10 @@ DEFECTS = {
     "other members": (ReplicaSelection, "_may_have_other_members", lambda *_: False),
     "mirrored commit": (quorum, "find_mirrored_sequence", lambda *_: 1 << 60),
     "retained mirror": (quorum, "find_mirrored_sequence", count_new_mirrors),
+    "lagging new mirror": (quorum, "change_mirrors", require_adding_frame),
+    "unplanned mirror": (mirrors, "list_unplanned_mirror_hosts", lambda *_: []),
+    "recorded term": (Disk, "record_term", lambda *_: None),
+    "rejected term": (quorum, "check_rejected_term", fail_on_any_rejection),
     "current replica": (ReplicaState, "is_complete", lambda self, _: self.history.sequence > 0),
     "newest replica": (ReplicaSelection, "select_source", select_first_source),
     "replacement": (History, "has_frame_of", lambda *_: True),

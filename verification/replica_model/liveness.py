@@ -61,8 +61,11 @@ def _is_store(replica: Replica) -> bool:
     return all(member.host == replica.identity_host for member in replica.history.members[:1])
 
 
-def _lacks_read_quorum(machines: list[Machine], min_epoch: int, node: int) -> bool:
-    """One of two mirrors may lag, so it needs the other one that the newest replica names."""
+def _lacks_read_quorum(oracle: Oracle, machines: list[Machine], min_epoch: int, node: int) -> bool:
+    """One of two mirrors may lag, so it needs the other one that the newest replica names.
+
+    Only after a disk fault may a mirror be too old for that.
+    """
     reliable = [item for n, item in _list_reliable_replicas(machines, min_epoch) if n == node]
     if not reliable:
         return True
@@ -71,9 +74,11 @@ def _lacks_read_quorum(machines: list[Machine], min_epoch: int, node: int) -> bo
     )
     mirrors = max(histories, key=History.get_version).get_mirrors()
     sequences = {item.identity_host: item.history.sequence for item in reliable}
+    faulty_names = {voter.get_name() for voter in oracle.faulty_voters}
+    min_sequences = {m.host: m.synced_sequence if m.host in faulty_names else 0 for m in mirrors}
     return not (
         any(_is_store(item) or item.identity_epoch > min_epoch for item in reliable)
-        or all(sequences.get(host, -1) >= first_sequence for host, first_sequence in mirrors)
+        or all(sequences.get(host, -1) >= sequence for host, sequence in min_sequences.items())
     )
 
 
@@ -113,7 +118,7 @@ def _has_sufficient_disks(
     if max(epochs) < 0:
         return True
     for node in range(len(layout.node_names)):
-        if _lacks_read_quorum(machines, max(epochs), node):
+        if _lacks_read_quorum(oracle, machines, max(epochs), node):
             return False
         if _has_lost_acknowledged_frame(oracle, machines, node):
             return False
@@ -177,6 +182,11 @@ def _find_owner(simulation: Simulation) -> RunDirectory | None:
     return next((directory for directory in directories if directory.identity == identity), None)
 
 
+def _is_deployed(oracle: Oracle, directory: RunDirectory | None) -> bool:
+    layout = oracle.chain[-1].layout
+    return bool(directory and directory.is_deployed and directory.disk.layout == layout)
+
+
 def _resume_run(simulation: Simulation, kind: str, names: str) -> bool:
     """Return whether the launcher starts the nodes, and each of them then serves a client.
 
@@ -221,7 +231,7 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
     outcome = "recovered"
     if not _has_majority(simulation, machines, directory):
         outcome = "no majority"
-    elif not _has_sufficient_disks(simulation, machines, bool(directory and directory.is_deployed)):
+    elif not _has_sufficient_disks(simulation, machines, _is_deployed(oracle, directory)):
         outcome = "insufficient disks"
     if outcome == "recovered":
         unmarked = [machine for machine in machines if not machine.disk.has_old_disk_marker]

@@ -2,16 +2,18 @@
 
 from collections import deque
 from collections.abc import Generator
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from msgspec import structs
 
+from lighttime.cluster.placement import mirrors as mirror_placement
 from lighttime.cluster.placement import witnesses
 from lighttime.emulator.mirror import ownership
 from lighttime.emulator.mirror.ownership import Owner
 from lighttime.store import history as histories
 from lighttime.store import quorum
-from lighttime.store.errors import FencedError, RolledBackStoreError, StoreError
+from lighttime.store.errors import RolledBackStoreError, StoreError
 from lighttime.store.history import History
 from lighttime.store.interface import NO_FRAME
 from lighttime.store.log_format import Incarnation, Member
@@ -35,6 +37,10 @@ class Clients:
     receipts: dict[int, WitnessedFrame] = field(default_factory=dict)  # of the one that keeps them
 
 
+class RestartRequiredError(Exception):
+    """Ends a node's process, which its supervisor then starts again."""
+
+
 class Node:
     def __init__(
         self, cluster: Cluster, oracle: Oracle, clients: Clients, machine: Machine, node: int
@@ -54,11 +60,13 @@ class Node:
         self._durable_sequence = 0
 
     def run_process(self) -> Process:
-        for _ in self._run_main_thread():
-            yield
-            for link in list(self._links.values()):
-                if len(self._links) == 1 or self._cluster.random.random() < 0.7:
-                    next(link)
+        with suppress(RestartRequiredError):
+            for _ in self._run_main_thread():
+                yield
+                for link in list(self._links.values()):
+                    if len(self._links) == 1 or self._cluster.random.random() < 0.7:
+                        next(link)
+        self._machine.running_nodes.discard(self._node)
 
     def _run_main_thread(self) -> Process:
         yield from self._recover_store()
@@ -77,6 +85,8 @@ class Node:
 
     def _find_server(self, name: str) -> Machine | None:
         machine = self._cluster.find_machine(self._machine, self._hosts[name])
+        if f"server {name}" in self._cluster.breakpoints:
+            return None
         return (
             machine if machine and machine.has_supervisor and machine.get_name() == name else None
         )
@@ -125,7 +135,8 @@ class Node:
             layout.epoch if has_served else layout.required_epoch,
             max(int(layout.has_stores or has_served), watermark.sequence),
         )
-        self._claim = Owner(layout.epoch, store.history.term + 1, next(self._cluster.numbers))
+        term = max(store.history.term, disk.terms.get(node, 0)) + 1
+        self._claim = Owner(layout.epoch, term, next(self._cluster.numbers))
         members = []
         if layout.mirror_hosts:
             selection.add_replica(OWN_REPLICA, own)
@@ -184,7 +195,8 @@ class Node:
         )
         previous = [] if has_served else previous
         candidates = [*(member.host for member in members[1:]), *spares]
-        known = [*previous, *candidates]
+        others = mirror_placement.list_unplanned_mirror_hosts(layout, has_served)
+        known = list(dict.fromkeys([*previous, *candidates, *map(layout.get_host_name, others)]))
         selection.needs_quorum &= not layout.is_forced
         is_verified = selection.can_skip_mirrors()
         while not is_verified and (hosts := selection.list_pending_hosts(members, previous, known)):
@@ -194,6 +206,7 @@ class Node:
                 machine = self._find_server(host)
                 while (term := self._claim_mirror(machine)) is not None:
                     self._claim = self._claim._replace(term=term + 1)
+                self._disk.record_term(node, self._claim.term)
                 selection.add_replica(host, self._open_mirror(machine))
                 if selection.is_store_rolled_back():
                     self._machine.mark_disk()
@@ -215,14 +228,14 @@ class Node:
     def _is_redundant(self) -> bool:
         history = self._get_store().history
         sequences = self._synced_sequences
-        return all(sequences.get(host, 0) >= history.sequence for host, _ in history.get_mirrors())
+        return all(sequences.get(m.host, 0) >= history.sequence for m in history.get_mirrors())
 
     def _update_members(self) -> Process:
         """The steps of `LinkSet._update_membership`, whether or not the other mirror answers."""
         store, sequences = self._get_store(), self._synced_sequences
         mirrors = store.history.get_mirrors()
         hosts = [mirror.host for mirror in mirrors]
-        counted = {host for host, sequence in mirrors if sequence <= self._durable_sequence}
+        counted = {m.host for m in mirrors if m.first_sequence <= self._durable_sequence}
         for host in list(self._links):
             if not counted - {host}:
                 continue
@@ -243,7 +256,7 @@ class Node:
                 continue
             self._cluster.log_event(f"node {self._node} has the mirrors {','.join(hosts)}")
             members = quorum.change_mirrors(
-                store.history.members, hosts, store.history.sequence + 1
+                store.history.members, hosts, store.history.sequence + 1, sequences
             )
             yield from self._commit_frame(
                 replace(store, history=self._create_frame(members=members))
@@ -319,15 +332,17 @@ class Node:
             if not (machine := self._find_server(host)):
                 continue
             disk, session = machine.disk, machine.processes
-            if self._claim_mirror(machine) is not None:
-                raise FencedError("another incarnation owns its mirror")
+            if (term := self._claim_mirror(machine)) is not None:
+                quorum.check_rejected_term(self._sent_store.history, host, node)
+                self._disk.record_term(node, term)
+                raise RestartRequiredError
             old_history = self._open_mirror(machine, self._synced_sequences.get(host, 0)).history
             histories.check_replacement(
                 old_history, self._sent_store.history, "a mirror", "the store"
             )
             store = None
             while self._is_connected(host, machine, session):
-                if store is not self._sent_store:
+                if store is not self._sent_store and not self._is_paused(host):
                     store = self._sent_store
                     self._write_replica(machine, disk.mirrors, store)
                     yield
@@ -338,6 +353,10 @@ class Node:
                     self._oracle.record_acknowledgement(machine, node, True)
                     self._synced_sequences[host] = store.history.sequence
                 yield
+
+    def _is_paused(self, host: str) -> bool:
+        is_member = any(mirror.host == host for mirror in self._sent_store.history.get_mirrors())
+        return is_member and f"mirror {host}" in self._cluster.breakpoints
 
     def _is_connected(self, host: str, machine: Machine, session: dict[str, Process]) -> bool:
         is_open = machine.processes is session and self._find_server(host) is machine

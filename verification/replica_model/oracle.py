@@ -320,6 +320,13 @@ class Oracle:
                     f"omission: only {label} has witnessed operation {min(lost).number}"
                 )
 
+    def check_failure(self, machine: Machine, error: Exception) -> None:
+        """Only a disk fault or `resume --force` may make a node of the last epoch fail the run."""
+        is_last = self.chain[-1].has_epoch_of(machine.disk.layout)
+        has_disk_fault = any(isinstance(voter, Machine) for voter in self.faulty_voters)
+        if is_last and not (has_disk_fault or self.is_forced):
+            raise ViolationError(f"failure: all disks are intact, but {error}")
+
     def check_replacement(self, machine: Machine, old: Replica, new: Replica) -> None:
         """Beyond the limit too, no replica loses a frame that it knows to be confirmed."""
         if machine.disk.layout.is_forced:

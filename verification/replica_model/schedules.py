@@ -1,5 +1,6 @@
 """Schedules of faults and commands: their text form, and how a seed draws one."""
 
+from functools import partial
 from random import Random
 from typing import NamedTuple, Self
 
@@ -67,6 +68,16 @@ FAILOVER_ACTION_SETS = [
     [*HOST_ACTIONS, *DIRECTORY_ACTIONS, *NETWORK_ACTIONS, *FAILOVER_ACTIONS],
 ]
 GROUP_RESTORE_ACTIONS = {"stall_mirror": 4, "partition": 3, "heal": 2, "crash": 1, "boot": 1}
+MIRROR_CHANGE_ACTIONS = {
+    "stall_mirror": 5,
+    "partition": 3,
+    "heal": 3,
+    "cut_link": 1,
+    "kill_nodes": 2,
+    "boot": 2,
+    "pause_mirror": 2,
+    "pause_server": 3,
+}
 CONFIGURATIONS = [
     Configuration(1, (0,), is_mirrored=False),
     Configuration(2, (0,), is_mirrored=True),
@@ -115,7 +126,7 @@ def _draw_arguments(random: Random, kind: str, names: str, faulty_names: str) ->
         return [random.choice([*names, "run"]), names]
     if kind == "cut_link":
         return [random.choice([*names, "run"]), random.choice(names)]
-    if kind in (*HOST_ACTIONS, "expire_lease"):
+    if kind in (*HOST_ACTIONS, "expire_lease", "pause_mirror", "pause_server"):
         return [random.choice(faulty_names), *random.sample(names, kind == "swap_addresses")]
     if kind == "pause":
         label = random.choice([*DIRECTORY_LABELS, *DIRECTORY_LABELS, *names])
@@ -171,6 +182,44 @@ def draw_schedule(seed: int, *, has_failovers: bool = False) -> FaultSequence:
     return FaultSequence(configuration, actions)
 
 
+def _draw_actions(
+    random: Random, names: str, weights: dict[str, int], max_count: int
+) -> list[Action]:
+    actions = []
+    for kind in random.choices([*weights], [*weights.values()], k=random.randint(0, max_count)):
+        arguments = _draw_arguments(random, kind, names, names)
+        arguments = arguments[:1] if kind == "partition" else arguments
+        step_count = random.choice(STEP_COUNTS)
+        actions.append(Action(kind, tuple(arguments), step_count, random.randrange(100)))
+    return actions
+
+
+def draw_mirror_change(seed: int, *, has_failovers: bool = False) -> FaultSequence:
+    """Nodes restart and replace mirrors before, during and after a new epoch. No disk is harmed."""
+    random = Random(seed)
+    configurations = [c for c in CONFIGURATIONS if c.is_mirrored and c.host_count > 2]
+    configuration = random.choice(configurations)._replace(is_detached=random.random() < 0.5)
+    names = HOST_NAMES[: configuration.host_count]
+    draw_actions = partial(_draw_actions, random, names, MIRROR_CHANGE_ACTIONS)
+    actions = [Action("run", (), SETTLING_STEP_COUNT, seed)]
+    for _ in range(random.randint(1, 2)):
+        actions += draw_actions(5)
+        if random.random() < 0.3:  # a recovery that no member answers is interrupted
+            actions += [Action("pause_server", (name,), 0) for name in random.sample(names, 2)]
+            actions += [Action("boot", (names[0],)), Action("kill_nodes", (names[0],), 0)]
+            actions += [Action("unpause"), *draw_actions(3)]
+        omitted_name = random.choice([names[0], random.choice(names)])
+        kept_names = names.replace(omitted_name, "")
+        label = random.choice(kept_names) if has_failovers else "run"
+        if random.random() < 0.5:  # the omitted host is lost at once
+            actions += [Action("crash", (omitted_name,), 0), Action("heal", (), 0)]
+        else:  # its nodes run on while the proposer waits
+            actions += [Action("heal", (), 0), Action("pause", (label, "Prepare"), 0)]
+        actions.append(Action("fail_over" if has_failovers else "resume", (label, kept_names)))
+        actions += [*draw_actions(3), Action("heal", (), 0), Action("unpause")]
+    return FaultSequence(configuration, actions + draw_actions(4))
+
+
 def draw_group_restore(seed: int, *, has_failovers: bool = False) -> FaultSequence:
     """Several hosts return at once from backups, between which and now their mirrors have changed.
 
@@ -185,15 +234,7 @@ def draw_group_restore(seed: int, *, has_failovers: bool = False) -> FaultSequen
     group = random.sample(names, random.randint(1, len(names) - 1))
     weights = GROUP_RESTORE_ACTIONS | ({"fail_over": 2} if has_failovers else {})
 
-    def draw_actions(kinds: dict[str, int], max_count: int) -> list[Action]:
-        actions = []
-        for kind in random.choices([*kinds], [*kinds.values()], k=random.randint(0, max_count)):
-            arguments = _draw_arguments(random, kind, names, names)
-            arguments = arguments[:1] if kind == "partition" else arguments
-            step_count = random.choice(STEP_COUNTS)
-            actions.append(Action(kind, tuple(arguments), step_count, random.randrange(100)))
-        return actions
-
+    draw_actions = partial(_draw_actions, random, names)
     actions = [Action("run", (), SETTLING_STEP_COUNT, seed), *draw_actions(weights, 2)]
     actions += [Action("back_up", (name,), random.choice([0, 0, 10, 60])) for name in group]
     actions += draw_actions(weights, 4)

@@ -73,6 +73,7 @@ class Simulation:
                 self.lose_directory(owner.label)
         except StoreError as error:
             self.cluster.log_event(f"node {name} on {owner.label} fails: {str(error)[:50]}")
+            self.oracle.check_failure(owner, error)
             owner.disk.failure = str(error)
             owner.kill_processes()
 
@@ -202,7 +203,7 @@ class Simulation:
             machine.processes = dict(machine.processes)  # each mirror session notices, and ends
             disk, files = machine.disk, backup.copy_files()
             disk.stores, disk.mirrors = files.stores, files.mirrors
-            disk.watermarks = files.watermarks
+            disk.watermarks, disk.terms = files.watermarks, files.terms
             self.oracle.record_disk_fault(machine, is_old_copy=True)
             self.oracle.record_restore(machine)
 
@@ -219,11 +220,19 @@ class Simulation:
         """The next node with two mirrors drops the one on the host, and begins a spare one."""
         self.cluster.stalled_names.add(name)
 
+    def pause_mirror(self, name: str) -> None:
+        """The mirrors on the host sync no frame that makes them members, until `unpause`."""
+        self.cluster.breakpoints[f"mirror {name}"] = ("Append",)
+
+    def pause_server(self, name: str) -> None:
+        """The mirror server of the host accepts no connection until `unpause`."""
+        self.cluster.breakpoints[f"server {name}"] = ("Open",)
+
     def restore_stores(self, name: str) -> None:
         """Restore only the stores and their watermarks, and kill the nodes before they notice."""
         if (backup := self._backups.get(name)) and (machine := self.get_machine(name)).disk.layout:
             self.kill_nodes(name)
-            machine.disk.stores = dict(backup.stores)
+            machine.disk.stores, machine.disk.terms = dict(backup.stores), dict(backup.terms)
             machine.disk.watermarks = dict(backup.watermarks)
             self.oracle.record_disk_fault(machine, is_old_copy=True)
 

@@ -30,6 +30,7 @@ PAYLOAD_NAME: Final = "payload"
 RESTORED_NAME: Final = "restored"  # exists from a catch-up until the next snapshot
 CURRENT_NAME: Final = "current"
 WATERMARK_NAME: Final = "watermark"
+TERM_NAME: Final = "term"
 _STAGING_NAME: Final = "staging"
 _PREVIOUS_NAME: Final = "previous"
 _NO_DATA: Final = memoryview(b"")

@@ -43,9 +43,9 @@ class Member(NamedTuple):
     """The host of one of a node's replicas."""
 
     host: str
-    first_sequence: int = (
-        0  # of the frame that adds it, unless it is a member since the epoch began
-    )
+    # Both are 0 for a member since the epoch began.
+    first_sequence: int = 0  # of the frame that adds it, which it may not have synced yet
+    synced_sequence: int = 0  # its last synced frame at that time; 0 up to release 0.5.0
 
 
 class Frame(msgspec.Struct, array_like=True, gc=False):

@@ -296,7 +296,8 @@ class LogWriter:
             group.ticket, group.payload_size = self._written_ticket, self.replica.payload_size
         if hosts := self._next_mirror_hosts:
             sequence, self._next_mirror_hosts = self.replica.version.sequence + 1, []
-            group.members = self._members = change_mirrors(self._members, hosts, sequence)
+            self._members = change_mirrors(self._members, hosts, sequence, self._mirrored_sequences)
+            group.members = self._members
         return group
 
     def _write_group(self, group: CommitGroup) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable, Mapping
 import msgspec
 from msgspec.structs import replace
 
+from lighttime.store.errors import FencedError
 from lighttime.store.history import History, check_replacement
 from lighttime.store.identity import NO_EPOCH
 from lighttime.store.log_format import Member
@@ -51,10 +52,22 @@ def find_mirrored_sequence(
     return max((synced_sequences.get(host, 0) for host in hosts), default=0)
 
 
-def change_mirrors(members: list[Member], hosts: list[str], sequence: int) -> list[Member]:
+def change_mirrors(
+    members: list[Member], hosts: list[str], sequence: int, synced_sequences: Mapping[str, int]
+) -> list[Member]:
     """Return the members from frame `sequence` on. `hosts` must retain a mirror that counts."""
-    kept = {item.host: item for item in members[1:]}
-    return [members[0], *(kept.get(host, Member(host, sequence)) for host in hosts)]
+    mirrors = {host: Member(host, sequence, synced_sequences.get(host, 0)) for host in hosts}
+    mirrors.update((item.host, item) for item in members[1:] if item.host in hosts)
+    return [members[0], *mirrors.values()]
+
+
+def check_rejected_term(history: History, host: str, node: int) -> None:
+    """Raise FencedError if a later incarnation may have caused `host` to reject a running node.
+
+    Such an incarnation takes over all members. A killed recovery may have taken any other mirror.
+    """
+    if any(mirror.host == host for mirror in history.get_mirrors()):
+        raise FencedError(f"another incarnation of node {node} has taken over its mirror")
 
 
 def is_rolled_back(replica: ReplicaState, confirmed_sequence: int) -> bool:
@@ -91,8 +104,8 @@ def has_read_quorum(replicas: Collection[ReplicaState], required_epoch: int) -> 
     if any(item.is_writer() or item.is_complete(required_epoch + 1) for item in counted):
         return True
     return all(
-        any(item.host == host and item.history.sequence >= first_sequence for item in counted)
-        for host, first_sequence in _find_newest(complete).get_mirrors()
+        any(item.host == host and item.history.sequence >= synced_sequence for item in counted)
+        for host, _, synced_sequence in _find_newest(complete).get_mirrors()
     )
 
 

@@ -12,14 +12,20 @@ from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.file_io import create_entry
 from lighttime.store.history import History, check_witnessed_frame
 from lighttime.store.interface import FrameId
-from lighttime.store.layout import RESTORED_NAME, FileRange
+from lighttime.store.layout import RESTORED_NAME, TERM_NAME, FileRange
 from lighttime.store.log_format import Incarnation, Member
 from lighttime.store.quorum import ReplicaSelection, ReplicaState
 from lighttime.store.replica import Replica, create_replica, install_replica, open_replica
+from lighttime.store.watermark import raise_watermark, read_watermark
 
 _NONCE_BITS: Final = 60
 
 _logger: Final = logging.getLogger(__name__)
+
+
+def record_term(directory: Path, term: int) -> None:
+    """Make each later incarnation of the store in `directory` choose a higher term than `term`."""
+    raise_watermark(directory / TERM_NAME, FrameId(term))
 
 
 class RecoveryState:
@@ -51,10 +57,18 @@ class RecoveryState:
         name = f"the store in {directory}"
         self.selection = ReplicaSelection(name, own, epoch, required_epoch, required_sequence)
         self.witnessed_frames: dict[str, FrameId] = {}  # by the name of the witness
+        self._recorded_term = read_watermark(directory / TERM_NAME).sequence
         # Of the new incarnation. Its mirrors may raise the term.
-        self.term = history.term + 1
+        self.term = max(history.term, self._recorded_term) + 1
         self.members: list[Member] = []  # set by its `Replicator`
         self.nonce = secrets.randbits(_NONCE_BITS)
+
+    def reserve_term(self) -> int:
+        """Return `term` for a request to a mirror, which keeps it even if this process dies."""
+        if self._recorded_term < self.term:
+            record_term(self._directory, self.term)
+            self._recorded_term = self.term
+        return self.term
 
     def verify_files(self) -> None:
         """Preserve the confirmed frames and raise CorruptStoreError if their files have changed."""

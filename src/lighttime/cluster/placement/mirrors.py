@@ -7,7 +7,7 @@ mirrors get hosts without nodes as far as the other hosts have capacity to spare
 
 from typing import Final
 
-from lighttime.cluster.placement.layout import list_mirror_candidates
+from lighttime.cluster.placement.layout import Layout, list_mirror_candidates
 from lighttime.cluster.placement.nodes import MAX_IMBALANCE, place_nodes
 from lighttime.emulator.load_forecast import LoadForecast
 
@@ -49,6 +49,14 @@ def place_mirrored_nodes(
         candidates[host][node % len(candidates[host])] for node, host in enumerate(node_hosts)
     ]
     return node_hosts, mirror_hosts
+
+
+def list_unplanned_mirror_hosts(layout: Layout, has_served: bool) -> list[int]:
+    """Return the hosts that may have received a mirror after the epoch of `layout` was planned.
+
+    The nodes of the previous epoch run until then, and may choose a node's next host too.
+    """
+    return [] if has_served else [*range(len(layout.hosts))]
 
 
 def place_second_mirrors(

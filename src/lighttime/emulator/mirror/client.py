@@ -39,10 +39,11 @@ class MirrorClient(SessionClient):
     """The `Replicator` of `node` on `host`, whose mirrors were at `addresses` when `epoch` began.
 
     `previous_addresses` held its mirrors in earlier epochs; recovery also fences and consults
-    them. `spare_addresses` may replace one of two mirrors; see `LinkSet`. `report_progress` is
-    called for each part that is copied in either direction, or that a mirror verifies, but not
-    again in a retry. Once `is_stopping` returns True, every new session for the frames is a retry.
-    With `is_forced`, recovery needs no read quorum.
+    them, and those of `other_addresses` that a log names as members. `spare_addresses` may replace
+    one of two mirrors; see `LinkSet`. `report_progress` is called for each part that is copied in
+    either direction, or that a mirror verifies, but not again in a retry. Once `is_stopping`
+    returns True, every new session for the frames is a retry. With `is_forced`, recovery needs no
+    read quorum.
     """
 
     def __init__(
@@ -56,6 +57,7 @@ class MirrorClient(SessionClient):
         *,
         host: str = "",
         spare_addresses: Sequence[MirrorAddress] = (),
+        other_addresses: Sequence[MirrorAddress] = (),
         replacement_timeout: float = math.inf,
         guard: RestoreGuard | None = None,
         is_forced: bool = False,
@@ -68,7 +70,9 @@ class MirrorClient(SessionClient):
         self._initial_members = [Member(host), *(Member(address.host) for address in addresses)]
         self._previous_hosts = [address.host for address in previous_addresses]
         self._candidates = [*addresses, *spare_addresses]
-        self._addresses = {item.host: item for item in (*previous_addresses, *self._candidates)}
+        self._addresses = {
+            item.host: item for item in (*previous_addresses, *self._candidates, *other_addresses)
+        }
         self._replacement_timeout = replacement_timeout
         self._guard = guard
         self._is_forced = is_forced
@@ -214,12 +218,12 @@ class MirrorClient(SessionClient):
         open_request = replace(
             self._open_request, host=host, nonce=state.nonce, confirmed_sequence=sequence
         )
-        while isinstance(
-            reply := open_mirror(connection, replace(open_request, term=state.term), progress),
-            protocol.TermRejected,
-        ):
+        while True:
+            open_request = replace(open_request, term=state.reserve_term())
+            reply = open_mirror(connection, open_request, progress)
+            if isinstance(reply, protocol.Opened):
+                return reply.replica
             state.term = reply.term + 1
-        return reply.replica
 
     def _compare_mirror(
         self,

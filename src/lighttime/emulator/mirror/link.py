@@ -27,12 +27,14 @@ from lighttime.emulator.mirror.sessions import (
     check_reply,
 )
 from lighttime.store import file_io
-from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError
+from lighttime.store.errors import CorruptStoreError, DiskFullError, StoreError
 from lighttime.store.history import History, check_replacement
 from lighttime.store.layout import PAYLOAD_NAME, FileRange
 from lighttime.store.log_format import MAX_ENCODED_PIECE_SIZE, Frame, Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.pieces import REMOVED, match_piece, read_pages
+from lighttime.store.quorum import check_rejected_term
+from lighttime.store.recovery import record_term
 from lighttime.transport.blocking import BlockingConnection
 
 # A mirror that lags by more frame bytes than this catches up from the log, or gets a full copy.
@@ -161,8 +163,11 @@ class MirrorLink(SessionClient):
         )
         opened = open_mirror(connection, open_request, self._progress)
         if isinstance(opened, protocol.TermRejected):
-            raise FencedError(
-                f"another incarnation of node {open_request.node} has taken over its mirror"
+            check_rejected_term(history, self.address.host, open_request.node)
+            record_term(self._replica.files_directory.parent, opened.term)
+            raise StoreError(
+                f"an interrupted recovery has left term {opened.term} on host {self.address.host}, "
+                f"so node {open_request.node} restarts with a higher one than {open_request.term}"
             )
         self.full_disk = ""
         return opened

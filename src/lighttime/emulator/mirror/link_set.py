@@ -79,7 +79,7 @@ class LinkSet:
             writer.raise_failure()
             history = writer.replica.get_history()
             sequences = {w.link.address.host: w.link.synced_sequence for w in self._watches}
-            if all(sequences.get(host, 0) >= history.sequence for host, _ in history.get_mirrors()):
+            if all(sequences.get(m.host, 0) >= history.sequence for m in history.get_mirrors()):
                 return
             time.sleep(_POLL_SECONDS)
 
