@@ -12,6 +12,7 @@ from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.local.mirroring import create_guard, record_mirror_status
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Assignment
+from lighttime.cluster.placement.mirrors import list_unplanned_mirror_hosts
 from lighttime.cluster.placement.witnesses import (
     has_mirror_server,
     list_consulted_hosts,
@@ -256,6 +257,7 @@ class HostServices:
             list_addresses([] if has_served else layout.get_previous_mirrors(node)),
             host=layout.get_host_name(self._host),
             spare_addresses=list_addresses(layout.list_spare_hosts(node)),
+            other_addresses=list_addresses(list_unplanned_mirror_hosts(layout, has_served)),
             replacement_timeout=layout.failover_timeout / SECOND,
             guard=create_guard(self._state, node, is_mirror=False),
             is_forced=layout.is_forced,
