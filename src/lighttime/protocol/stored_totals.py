@@ -11,6 +11,7 @@ from lighttime.plan.constants import NEVER, PRIORITY_NAMES
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.bp.header import get_creation_time, measure_payloads
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
+from lighttime.protocol.forwarding.class_forwarder import ClassForwarder
 from lighttime.protocol.forwarding.deadlines import DeadlineTable
 from lighttime.protocol.forwarding.planned_queue import PlannedQueue
 
@@ -53,7 +54,9 @@ class StoredTotals:
     def __init__(self, agent: Agent, time: int) -> None:
         self._agent = agent
         self._time = time
-        self._deadlines = DeadlineTable(agent.context.plan)
+        self._deadlines = DeadlineTable(agent.context.plan, {})
+        if isinstance(agent.forwarder, ClassForwarder):
+            self._deadlines = agent.forwarder.deadlines
         # Payload bytes, at index `priority * STATE_COUNT + state`.
         self.sizes = [0] * (len(PRIORITY_NAMES) * STATE_COUNT)
         self.unrouted_sizes = [0] * len(PRIORITY_NAMES)  # not in `sizes`

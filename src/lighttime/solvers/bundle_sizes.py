@@ -13,7 +13,11 @@ from lighttime.plan.fragments import BASE_BUNDLE_SIZE, MIN_STORED_BUNDLES, measu
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.ltp.import_session import MAX_REPAIR_WAIT
-from lighttime.protocol.ltp.parameters import GROWN_BLOCKS_PER_STORE, MAX_GROWN_BLOCK_SIZE
+from lighttime.protocol.ltp.parameters import (
+    GROWN_BLOCKS_PER_STORE,
+    MAX_BLOCK_AIRTIME,
+    MAX_GROWN_BLOCK_SIZE,
+)
 from lighttime.protocol.routing.graph import BYTE_TIME, DELAY, FIRST_ROW, LINK, RATE, START
 from lighttime.solvers.route_samples import BUNDLE_SIZES_TABLE, FlowSamples
 
@@ -47,10 +51,11 @@ class _SampledRoutes:
             hops = first_hops[rows] + hop
             arrivals[rows] = np.maximum(arrivals[rows], windows[START, hops]) + hop_delays[hops]
         self.latencies: IntArray = arrivals - created
-        # A submission takes the airtime of its slowest hop, however it is fragmented.
+        # On one route, a submission takes the airtime of the slowest hop however it is fragmented.
         byte_times = BYTE_TIME / windows[RATE]
         self.byte_times: FloatArray = np.add.reduceat(byte_times, first_hops)
-        self.byte_times -= np.maximum.reduceat(byte_times, first_hops)
+        self.slowest_byte_times: FloatArray = np.maximum.reduceat(byte_times, first_hops)
+        self.byte_times -= self.slowest_byte_times
         # Each round trip leaves the share `loss` of the missing segments, so their number follows
         # the logarithm of the size.
         loss = plan.contacts.loss[windows[FIRST_ROW]]
@@ -87,12 +92,15 @@ def _find_size_limits(plan: Plan, flows: list[Flow]) -> IntArray:
     """Return the largest bundle of each flow that suits every link which it could use.
 
     Outages can force a bundle onto any of them. Each pass and store takes GROWN_BLOCKS_PER_STORE
-    bundles. A link without a return link permits no repair, and so no bundle above the base size.
+    bundles. A restart discards a partial bundle, so none takes over MAX_BLOCK_AIRTIME at any rate.
+    A link without a return link permits no repair, and so no bundle above the base size.
     """
     sources, destinations, node_count = plan.link_source, plan.link_destination, len(plan.nodes)
     volumes, limits = measure_links(plan)
     budgets = np.array([node.storage_bytes for node in plan.nodes])
     limits = np.minimum(limits * MIN_STORED_BUNDLES, budgets[sources]) // GROWN_BLOCKS_PER_STORE
+    block_sizes = plan.contacts.rate * (MAX_BLOCK_AIRTIME / BYTE_TIME)
+    np.minimum.at(limits, plan.contacts.link, block_sizes.astype(np.int64))
     hops = (sources * node_count + destinations)[volumes > 0]
     limits *= np.isin(destinations * node_count + sources, hops)
     limits[volumes == 0] = UNLIMITED
@@ -112,13 +120,18 @@ def _find_size_limits(plan: Plan, flows: list[Flow]) -> IntArray:
 def _compute_max_delays(
     plan: Plan, flows: list[Flow], routes: _SampledRoutes, route_counts: IntArray
 ) -> FloatArray:
-    """Return the latency that each of `flows` may gain. Queues amplify it as idle time shrinks."""
+    """Return the latency that each of `flows` may gain. Queues amplify it as idle time shrinks.
+
+    It is 0 for a flow whose largest submission is late on one route, and so needs several.
+    """
     priorities = np.array([flow.priority for flow in flows])
     counts = np.array([flow.count_submissions(plan.end) for flow in flows])
     weights = (counts / route_counts).repeat(route_counts)
     limits = np.array([min(flow.min_lifetime, flow.min_deadline, NEVER) for flow in flows])
     first_routes = route_counts.cumsum() - route_counts
-    delays = (limits - np.maximum.reduceat(routes.latencies, first_routes)).clip(0).astype(float)
+    max_sizes = np.array([flow.max_size for flow in flows]).repeat(route_counts)
+    latencies = routes.latencies + max_sizes * routes.slowest_byte_times
+    delays = (limits - np.maximum.reduceat(latencies, first_routes)).clip(0)
     for priority in np.unique(priorities).tolist():
         rows = np.flatnonzero(priorities.repeat(route_counts) == priority)
         rows = rows[routes.latencies[rows].argsort()]
@@ -153,7 +166,7 @@ def derive_bundle_sizes(
             lengths = submission_sizes.clip(BASE_BUNDLE_SIZE).clip(max=_SIZES[:, None])
             delays = (lengths - BASE_BUNDLE_SIZE).mean(axis=1) * byte_times[index]
             delays += np.log(lengths / BASE_BUNDLE_SIZE).mean(axis=1) * repair_times[index]
-            is_permitted = (limits[index] >= _SIZES) & (delays <= max_delays[index])
+            is_permitted = (limits[index] >= _SIZES) & (delays < max_delays[index])
             sizes[flow.name] = int(_SIZES[is_permitted].max(initial=BASE_BUNDLE_SIZE))
     column = [sizes.get(flow.name, UNLIMITED) for flow in plan.flows]
     return {BUNDLE_SIZES_TABLE: np.array(column, np.int64)}

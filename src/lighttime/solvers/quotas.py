@@ -83,7 +83,7 @@ class _Traffic(NamedTuple):
 def build_quota_tables(
     plan: Plan, settings: Settings, search: RouteSearch, ample_load: float = np.inf
 ) -> dict[str, IntArray]:
-    """Return "quotas", "forecast" and "overload", or nothing if `ample_load` times may fit."""
+    """Return "quotas", "forecast" and "overloaded_pairs", or none if `ample_load` times may fit."""
     graph, traffic = _expand_traffic(plan, settings, search)
     graph = _discount_unrepaired_airtime(plan, settings, graph, search.windows)
     signal_times = _estimate_signal_times(plan, settings, search, graph, int(traffic.sizes.sum()))
@@ -107,12 +107,46 @@ def build_quota_tables(
     load = np.bincount(path_flow.arcs, weights, len(graph.tail)).astype(np.int64)
     residual = np.where(load > _FULL_SHARE * graph.capacity, 0, graph.capacity - load)
     release_times = _pace_arcs(plan, graph, residual, search.windows)
-    routable_size = traffic.sizes[np.isfinite(path_flow.path_costs)].sum()
     return {
-        "overload": np.array([path_flow.sizes.sum() < _FITTING_SHARE * routable_size], np.int64),
+        "overloaded_pairs": _find_overloaded_pairs(graph, traffic, path_flow, residual),
         "quotas": _build_quotas(graph, search.windows, traffic, path_flow, release_times),
         "forecast": _build_forecast(plan, graph, residual, search.windows),
     }
+
+
+def _find_overloaded_pairs(
+    graph: TimeExpandedGraph, traffic: _Traffic, path_flow: PathFlow, residual: IntArray
+) -> IntArray:
+    """Return the (sender, destination) columns of the traffic that competes with an excess.
+
+    Traffic competes if it has the same source and destination, or shares a full link or store.
+    """
+    get_nodes, demands = graph.vertices.get_nodes, traffic.demands
+    endpoints = get_nodes(np.array([demands.origin, demands.deadline]))
+    _, groups = np.unique(endpoints, axis=1, return_inverse=True)
+    arc_demands = path_flow.demand.repeat(np.diff(path_flow.offsets))
+    is_used = path_flow.sizes.repeat(np.diff(path_flow.offsets)) > 0
+    arcs, arc_demands = path_flow.arcs[is_used], arc_demands[is_used]
+    hops = get_nodes(np.array([graph.tail[arcs], graph.head[arcs]]))
+    is_full = residual[arcs] == 0
+    _, resources = np.unique(hops[:, is_full], axis=1, return_inverse=True)
+    labels = _label_components(groups.max() + 1, groups[arc_demands[is_full]], resources)[groups]
+    routable = np.bincount(labels, traffic.sizes * np.isfinite(path_flow.path_costs))
+    delivered = np.bincount(labels[path_flow.demand], path_flow.sizes, len(routable))
+    is_overloaded = (delivered < _FITTING_SHARE * routable)[labels[arc_demands]]
+    pairs = np.array([hops[0], endpoints[1, arc_demands]])[:, is_overloaded]
+    return np.ascontiguousarray(np.unique(pairs, axis=1))
+
+
+def _label_components(group_count: int, groups: IntArray, resources: IntArray) -> IntArray:
+    """Return each group's least connected group, given the edges from `groups` to `resources`."""
+    labels = np.arange(group_count)
+    while True:
+        resource_labels = np.full(len(resources), group_count)
+        np.minimum.at(resource_labels, resources, labels[groups])
+        if (resource_labels[resources] == labels[groups]).all():
+            return labels
+        np.minimum.at(labels, groups, resource_labels[resources])
 
 
 def _discount_unrepaired_airtime(

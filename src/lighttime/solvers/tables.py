@@ -7,6 +7,7 @@ import numpy as np
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.aggregation import TYPICAL_HEADER_SIZE
+from lighttime.protocol.forwarding.product_selection import PRODUCT_SELECTION_TABLE
 from lighttime.protocol.ltp.parameters import (
     BLOCK_GROWTH_DIVISOR,
     BLOCK_GROWTH_TABLE,
@@ -15,6 +16,7 @@ from lighttime.protocol.routing.graph import MAX_VOLUME, build_graph_tables
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.bundle_sizes import derive_bundle_sizes
 from lighttime.solvers.contention import estimate_contention, estimate_stranded_share
+from lighttime.solvers.deadline_safety import find_endangered_expiries
 from lighttime.solvers.quotas import build_quota_tables
 from lighttime.solvers.reservations import build_reservation_table
 from lighttime.solvers.route_samples import (
@@ -50,6 +52,8 @@ def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
         # Planners count on blocks of the base size, and contended stores on their turnover.
         growth = {BLOCK_GROWTH_TABLE: np.array([BLOCK_GROWTH_DIVISOR])}
         tables |= _plan_traffic(plan, settings, tables, search) or growth
+        tables[PRODUCT_SELECTION_TABLE] = np.ones(1, np.int64)
+        tables |= find_endangered_expiries(plan, search, hop_costs)
     return tables
 
 

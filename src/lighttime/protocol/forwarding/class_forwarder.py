@@ -26,7 +26,7 @@ from lighttime.ledger.schema import (
 )
 from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
 from lighttime.protocol.custody.custodian import Custodian
-from lighttime.protocol.custody.holdings import BundleRange, RangeList
+from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.forwarding.deadlines import DeadlineTable
 from lighttime.protocol.forwarding.forwarder import Forwarder, get_routing_order, record_queueing
@@ -36,7 +36,10 @@ from lighttime.protocol.forwarding.planned_queue import (
     PlanSchedule,
     RouteAssignment,
 )
-from lighttime.protocol.forwarding.product_selection import ProductSelection
+from lighttime.protocol.forwarding.product_selection import (
+    PRODUCT_SELECTION_TABLE,
+    ProductSelection,
+)
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import ClassPlan
 from lighttime.protocol.routing.holds import DAMPING_DEPTH, LoopDamper, find_release_time
@@ -98,9 +101,11 @@ class ClassForwarder(Forwarder):
         self._deferred = RangeList(STATE_NO_ROUTE, -1, is_unrouted=True)
         self._deferral_end = NEVER
         self._damper = LoopDamper()
-        self._deadlines = DeadlineTable(routing.plan)
+        self.deadlines = DeadlineTable(routing.plan, routing.tables)
         self._estimates: dict[tuple[int, int, int], RouteEstimate] = {}
-        self._selections: dict[int, ProductSelection] = {}  # by destination
+        self._selects_products = PRODUCT_SELECTION_TABLE in routing.tables
+        # By destination and `_get_variant`.
+        self._selections: dict[tuple[int, int], ProductSelection] = {}
         self._selection_time = NEVER  # the earliest of them
 
     def submit_received(self, ranges: list[BundleRange], reason: int) -> None:
@@ -211,7 +216,7 @@ class ClassForwarder(Forwarder):
         router.clock = self.context
         self._deferral_end = 0
         self._estimates.clear()
-        self._deadlines = DeadlineTable(routing.plan)
+        self.deadlines = DeadlineTable(routing.plan, routing.tables)
         self._retry_deadlines()
         for selection in self._selections.values():
             for bundle_range in selection.held.list_ranges():
@@ -230,18 +235,18 @@ class ClassForwarder(Forwarder):
         return super().withdraw_ranges()
 
     def _retry_deadlines(self) -> None:
-        """Route the bundles again that have fallen back to their expiry before their deadline."""
-        if self._deadlines.is_empty:
+        """Route the bundles again whose deadline the new plan restores or suspends."""
+        if self.deadlines.is_empty:
             return
         for queue in self._queues.values():
-            if queue.size and not queue.get_head().lead_time:
-                for bundle_range in queue.list_ranges():
-                    if self._deadlines.find_lead_time(self.context.now, bundle_range):
-                        self.submit_range(bundle_range, QUEUED_RETRY)
+            for bundle_range in queue.list_ranges():
+                lead_time = self.deadlines.find_lead_time(self.context.now, bundle_range)
+                if lead_time != bundle_range.lead_time:
+                    self.submit_range(bundle_range, QUEUED_RETRY)
 
     def _set_lead_times(self, ranges: list[BundleRange]) -> list[BundleRange]:
         """Look up the deadlines of `ranges`, which have no owner, and return their parts."""
-        deadlines = self._deadlines
+        deadlines = self.deadlines
         if deadlines.is_empty:
             return ranges
         expanded = RangeList(STATE_NO_ROUTE, -1)
@@ -336,13 +341,18 @@ class ClassForwarder(Forwarder):
         if returning:
             self._add_ranges(returning, reason, True)
 
-    def _get_key(self, bundle_range: BundleRange, visited: int, may_return: bool) -> int:
-        """Return a key that is equal for bundles which may use the same links and relays."""
-        holding = bundle_range.holding
-        key = holding.traffic_class << 16 | (visited + 1) << 1 | int(may_return)
+    def _get_variant(self, holding: Holding) -> int:
+        """Return a number that is equal for bundles which may use the same links and relays."""
         variant = self._balanced.policies.get_index(holding.header) * (self._capacity_count + 1)
         if holding.charge > self._min_capacity:
             variant += bisect_left(self.context.plan.bundle_capacities, holding.charge)
+        return variant
+
+    def _get_key(self, bundle_range: BundleRange, visited: int, may_return: bool) -> int:
+        """Return a key that is equal for the bundles of one class."""
+        holding = bundle_range.holding
+        key = holding.traffic_class << 16 | (visited + 1) << 1 | int(may_return)
+        variant = self._get_variant(holding)
         if bundle_range.lead_time:  # relative deadlines within a factor of two
             deadline = holding.first_expiry - holding.header.origin - bundle_range.lead_time
             variant |= (deadline.bit_length() + 1) << 16
@@ -516,7 +526,7 @@ class ClassForwarder(Forwarder):
         queue.apply_plan(now, plan, assignments)
         if not assignments:
             return
-        is_overloaded = plan.is_overloaded or router.is_overloaded
+        is_overloaded = plan.is_overloaded or queue.destination in router.overloaded_destinations
         if len(assignments) > 1 or is_overloaded or not plan.is_complete:
             self._request_selection(queue)
         first = assignments[0]
@@ -552,23 +562,25 @@ class ClassForwarder(Forwarder):
                 first.remove_returning(bundle_range)
 
     def _request_selection(self, queue: PlannedQueue) -> None:
-        if queue.priority == EXPEDITED or not queue.get_head().holding.is_fragment:
+        holding = queue.get_head().holding
+        if queue.priority == EXPEDITED or not holding.is_fragment or not self._selects_products:
             return
-        selection = self._selections.get(queue.destination)
+        key = queue.destination, self._get_variant(holding)
+        selection = self._selections.get(key)
         if selection is None:
-            capacity = OutboundCapacity(self._balanced, queue.destination)
-            selection = self._selections[queue.destination] = ProductSelection(capacity)
+            capacity = OutboundCapacity(self._balanced, queue.destination, holding)
+            selection = self._selections[key] = ProductSelection(capacity)
         selection.request_selection(self.context.now)
         self._selection_time = min(self._selection_time, selection.time)
 
     def _select_due_products(self) -> None:
         self._selection_time = NEVER
-        for destination, selection in list(self._selections.items()):
+        for (destination, variant), selection in list(self._selections.items()):
             if selection.time <= self.context.now:
-                self._select_products(destination, selection)
+                self._select_products(destination, variant, selection)
             self._selection_time = min(self._selection_time, selection.time)
 
-    def _select_products(self, destination: int, selection: ProductSelection) -> None:
+    def _select_products(self, destination: int, variant: int, selection: ProductSelection) -> None:
         """Hold the excess submissions to `destination`, and queue the held ones that now fit."""
         now, held = self.context.now, selection.held
         queues: list[ClassQueue] = list(self._queues.values())
@@ -576,7 +588,8 @@ class ClassForwarder(Forwarder):
         queued: list[BundleRange] = []
         for other in queues:
             if other.destination == destination:
-                queued += other.list_ranges()
+                ranges = other.list_ranges()
+                queued += [item for item in ranges if self._get_variant(item.holding) == variant]
         excess = selection.list_excess(now, queued, self._balanced.plan_end)
         for bundle_range in excess:
             queue = bundle_range.owner

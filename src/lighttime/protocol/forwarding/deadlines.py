@@ -1,15 +1,22 @@
 """The deadlines of bundles, which every node reads from the traffic forecast."""
 
+from typing import Final
+
 from lighttime.plan.flow_table import get_flow_table
-from lighttime.plan.model import Plan
+from lighttime.plan.model import IntArray, Plan
+from lighttime.protocol.bp.header import get_creation_time
 from lighttime.protocol.custody.holdings import BundleRange
+
+# By flow: the first and last expiry of the traffic that its deadlines could displace.
+ENDANGERED_EXPIRIES_TABLE: Final = "endangered_expiries"
 
 
 class DeadlineTable:
     """Sets `BundleRange.lead_time`. Clients' bundles and reports have no deadline."""
 
-    def __init__(self, plan: Plan) -> None:
+    def __init__(self, plan: Plan, tables: dict[str, IntArray]) -> None:
         self._plan = plan
+        self._endangered_expiries = tables.get(ENDANGERED_EXPIRIES_TABLE)
         self._plan_end: int = plan.end
         self.is_empty = not get_flow_table(plan).deadline_streams
 
@@ -19,16 +26,26 @@ class DeadlineTable:
     def find_lead_time(self, now: int, bundle_range: BundleRange) -> int:
         """Return how long the first bundle's deadline precedes its expiry.
 
-        The result is 0 if the deadline does not, or if it has passed for all of the range.
+        The result is 0 if the deadline does not, if it has passed for all of the range, or if the
+        range could pass bundles that would then expire.
         """
         holding = bundle_range.holding
-        if not self.has_stream(holding.stream):
+        if not self.has_stream(holding.stream) or self._endangers_others(bundle_range):
             return 0
         deadline = self.get_deadline(holding.stream, bundle_range.get_sequence())
         lead_time = holding.first_expiry - holding.header.origin - deadline
         if lead_time <= 0 or bundle_range.expiry - lead_time >= self._plan_end:
             return 0
         return lead_time if bundle_range.get_last_expiry() - lead_time >= now else 0
+
+    def _endangers_others(self, bundle_range: BundleRange) -> bool:
+        expiries, holding = self._endangered_expiries, bundle_range.holding
+        if expiries is None:
+            return False
+        first_expiry: int = expiries.item(0, holding.stream)
+        last_expiry: int = expiries.item(1, holding.stream)
+        created = get_creation_time(holding.header, bundle_range.first)
+        return first_expiry < bundle_range.get_last_expiry() and created < last_expiry
 
     def split_range(self, bundle_range: BundleRange) -> list[BundleRange]:
         """Return the parts of `bundle_range` that can meet or miss a deadline separately.

@@ -391,13 +391,13 @@ class RouteAssignment(Assignment):
     def _measure_next_fragment(self, sent: BundleRange) -> int:
         """Return the size of the next waiting fragments of the submission of `sent`, or 0.
 
-        On an overloaded plan, they exceed the allocation, so that one relay has the submission.
-        If the quotas carry the whole forecast, that excess would displace another one.
+        Under overload, they exceed the allocation, so that one relay has the submission.
+        If the quotas carry all competing traffic, that excess would displace another one.
         """
         holding = sent.holding
-        if not self._router.is_overloaded or holding.priority == EXPEDITED:
+        if not holding.is_fragment or sent.is_speculative or holding.priority == EXPEDITED:
             return 0
-        if not holding.is_fragment or sent.is_speculative:
+        if holding.destination not in self._router.overloaded_destinations:
             return 0
         found = self._queue.find_range(sent.queue_key)
         if found is None or found.holding.stream != holding.stream:

@@ -10,7 +10,8 @@ from lighttime.plan.constants import BULK, EXPEDITED, NEVER, NORMAL, SECOND
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
 
-# The selection is repeated when 1/n of its bytes can have left, so each range is examined n times.
+PRODUCT_SELECTION_TABLE: Final = "product_selection"  # without this routing table, none is held
+# The selection is repeated when 1/n of the bytes that fit can have left.
 _SELECTIONS_PER_BACKLOG: Final = 32
 _SELECTIONS_PER_HORIZON: Final = 32  # of a node with too many windows to prove any excess
 
@@ -25,6 +26,7 @@ class _Product:
         self.total_length = total_length
         self.length = 0  # of the waiting payload
         self.size = 0  # encoded
+        self.max_volume = 0  # an upper bound of the bytes that can arrive by `expiry`
         self.ranges: list[BundleRange] = []  # which may also have other submissions
 
 
@@ -65,22 +67,19 @@ def _list_products(ranges: list[BundleRange], plan_end: int) -> list[_Product]:
     return sorted(products, key=_get_expiry)
 
 
-def _select_excess(
-    products: list[_Product], capacity: OutboundCapacity, load: int
-) -> tuple[list[_Product], int]:
-    """Return the excess among `products` of one priority behind `load` bytes, and the new load.
+def _select_excess(products: list[_Product], volumes: list[int], load: int) -> set[_Product]:
+    """Return the `products` of one priority that exceed their `volumes` behind `load` bytes.
 
     As in the Moore-Hodgson algorithm, products are added by expiry. If one does not fit, either it
     is removed, or earlier ones are: first those with the largest share of their bytes at this
     node, whose removal wastes the least elsewhere, and then those with the least slack. The share
     of a product that can still meet a deadline counts half.
     """
-    volumes = [capacity.measure_volume(item.expiry, item.length) for item in products]
     # By index: the load after that product from which not all later ones fit.
     limits = [NEVER] * len(products)
     for index in range(len(products) - 1, 0, -1):
         limits[index - 1] = min(limits[index], volumes[index]) - products[index].size
-    excess: list[_Product] = []
+    excess: set[_Product] = set()
     heap: list[tuple[float, int]] = []
     for index, product in enumerate(products):
         if not product.total_length:
@@ -99,18 +98,41 @@ def _select_excess(
         loss += max(0, new_load - limits[index])
         own_loss = product.total_length + max(0, load - limits[index])
         if new_load <= volumes[index] and loss <= own_loss:
-            excess += [products[entry[1]] for entry in removed]
+            excess.update([products[entry[1]] for entry in removed])
             load = new_load
             heappush(heap, (negated_share, index))
         else:
-            excess.append(product)
+            excess.add(product)
             for entry in removed:
                 heappush(heap, entry)
-    return excess, load
+    return excess
+
+
+def _confirm_excess(
+    products: list[_Product], volumes: list[int], excess: set[_Product], load: int
+) -> tuple[list[_Product], int]:
+    """Return those of `excess` whose airtime the other `products` need, and the new load.
+
+    `volumes` have margins, which only choose among competing products. One that fits its upper
+    bound is sent if all others still fit their `volumes`.
+    """
+    # By index: the load after that product from which a later selected one no longer fits.
+    limits = [NEVER] * len(products)
+    for index in range(len(products) - 1, 0, -1):
+        limits[index - 1] = limits[index]
+        if products[index] not in excess:
+            limits[index - 1] = min(limits[index], volumes[index]) - products[index].size
+    confirmed: list[_Product] = []
+    for index, product in enumerate(products):
+        if product in excess and load + product.size > min(product.max_volume, limits[index]):
+            confirmed.append(product)
+        else:
+            load = max(load, min(product.max_volume, load + product.size))
+    return confirmed, load
 
 
 class ProductSelection:
-    """The submissions to one destination that are `held`, because others take their airtime."""
+    """The submissions that are `held`, because others with the same routes take their airtime."""
 
     def __init__(self, capacity: OutboundCapacity) -> None:
         self._capacity = capacity
@@ -125,7 +147,6 @@ class ProductSelection:
         """Return the ranges to hold among `queued` and `held`, and set `time`.
 
         A priority has none unless the bound proves that its and higher bytes cannot leave in time.
-        If the whole forecast is known not to fit, an estimate with margins replaces that bound.
         """
         capacity = self._capacity
         products = _list_products(self.held.list_ranges() + queued, plan_end)
@@ -136,17 +157,16 @@ class ProductSelection:
             self.time = NEVER
             return []
         capacity.load_windows(now, end)
-        step = sum([product.size for product in products]) // _SELECTIONS_PER_BACKLOG
+        size = min(sum([product.size for product in products]), capacity.measure_volume(end))
+        step = size // _SELECTIONS_PER_BACKLOG
         self._min_time = max(now + SECOND, min(end, capacity.find_send_time(step)))
         timely: list[_Product] = []
         # The load of each priority includes the higher ones, but a lower one never displaces it.
         bulk_load, normal_load = 0, 0
         overloaded: set[int] = set()
         for product in products:
-            volume = capacity.measure_volume(product.expiry)
+            volume = product.max_volume = capacity.measure_volume(product.expiry)
             if volume and product.expiry <= capacity.horizon:
-                if capacity.is_overloaded:
-                    volume = capacity.measure_volume(product.expiry, product.length)
                 timely.append(product)
                 bulk_load += product.size
                 if product.priority != BULK:
@@ -162,7 +182,7 @@ class ProductSelection:
     def _stays_held(self, product: _Product) -> bool:
         """Return whether `product` is held and cannot complete. It could preempt open blocks."""
         is_held = any(item.owner is self.held for item in product.ranges)
-        return is_held and product.size > self._capacity.measure_volume(product.expiry)
+        return is_held and product.size > product.max_volume
 
     def _list_excess_ranges(
         self, products: list[_Product], overloaded: set[int]
@@ -174,8 +194,11 @@ class ProductSelection:
             if priority not in overloaded:
                 load += sum([product.size for product in candidates])
                 continue
-            excess, load = _select_excess(candidates, self._capacity, load)
-            if len(excess) == len(candidates):  # the margins must not idle a link
+            capacity = self._capacity
+            volumes = [capacity.measure_volume(item.expiry, item.length) for item in candidates]
+            estimated = _select_excess(candidates, volumes, load)
+            excess, load = _confirm_excess(candidates, volumes, estimated, load)
+            if len(excess) == len(candidates):  # no other product needs the airtime
                 excess = [item for item in excess if self._stays_held(item)]
             for product in excess:
                 for other in product.ranges:

@@ -43,8 +43,10 @@ class BalancedRouter(Router):
         )
         self.policies = PolicyRestrictions(plan, self.search)
         self.quotas = QuotaTable(tables.get("quotas"), node, self.search)
-        # The quotas cannot carry the whole forecast.
-        self.is_overloaded: bool = "overload" in tables and bool(tables["overload"][0])
+        # The quotas cannot carry all traffic that competes with this node's to these.
+        self.overloaded_destinations: set[int] = set()
+        if (pairs := tables.get("overloaded_pairs")) is not None:
+            self.overloaded_destinations.update(pairs[1, pairs[0] == node].tolist())
         self.reservations = load_reservations(tables.get("reservations"), node)
         self.loads = WindowLoads(node, tables.get("transit_load"))
         # For bulk and normal bundles, for expedited ones, and for those without slack.

@@ -353,7 +353,8 @@ class ClassPlan:
         if finder.add_outages(whole_route, {}, quota.end):
             return None
         route.quota, route.latency = quota, whole_route.latency
-        if router.is_overloaded:  # other bundles can use the quota, and have time for a repair
+        if finder.destination in router.overloaded_destinations:
+            # Other bundles can use the quota, and have time for a repair.
             for later in whole_route.hops[1:]:
                 arrival += 2 * later.latency if router.losses[later.first_row] else 0
         route.onward_limit = whole_route.find_departure_limit(bundle.encoded_size)

@@ -1,10 +1,13 @@
 """The bytes that can leave a node in time for one destination, whatever the later hops' load."""
 
+from __future__ import annotations
+
 from typing import Final
 
 import numpy as np
 
 from lighttime.plan.constants import NEVER
+from lighttime.protocol.custody.holdings import Holding
 from lighttime.protocol.ltp.copies import count_copies
 from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.balanced import BalancedRouter
@@ -22,39 +25,45 @@ class _OutboundWindow(GraphWindow):
     plan's route is therefore the cheapest one, until `can_arrive` needs the earliest.
     """
 
-    def __init__(self, router: BalancedRouter, index: int, destination: int, now: int) -> None:
+    def __init__(self, capacity: OutboundCapacity, index: int, now: int) -> None:
+        router = capacity.router
         search = router.search
         super().__init__(search, index)
         self.loss: float = router.losses[self.first_row]
         self.arrival = self._ready_time = max(now, self.start) + self.latency
         self.onward_latency = 0
-        self._destination = destination
         self._hop_cost = graph.MIN_HOP_COST  # of the search for `arrival`
-        if self.receiver == destination:
-            return
-        if not search.nodes.item(graph.IS_TRANSIT, self.receiver):
+        is_final = self.receiver == capacity.destination
+        if (
+            search.get_link_key(self.link) in capacity.restrictions
+            or search.nodes.item(graph.STORAGE, self.receiver) < capacity.charge
+            or not (is_final or search.nodes.item(graph.IS_TRANSIT, self.receiver))
+        ):
             self.arrival = NEVER
-            return
-        if search.tables.cost_tables is not None:
-            self._hop_cost = router.hop_costs[0]
-        self._search_route(router, now)
+        elif not is_final:
+            if search.tables.cost_tables is not None:
+                self._hop_cost = router.hop_costs[0]
+            self._search_route(capacity, now)
 
-    def can_arrive(self, router: BalancedRouter, now: int, expiry: int, latency_count: int) -> bool:
+    def can_arrive(
+        self, capacity: OutboundCapacity, now: int, expiry: int, latency_count: int
+    ) -> bool:
         """Return whether it arrives `latency_count` times `onward_latency` before `expiry`."""
         while self.arrival + latency_count * self.onward_latency > expiry:
             if self._hop_cost == graph.MIN_HOP_COST or self._ready_time > expiry:
                 return False
             self._hop_cost = graph.MIN_HOP_COST
-            self._search_route(router, now)
+            self._search_route(capacity, now)
         return True
 
-    def _search_route(self, router: BalancedRouter, now: int) -> None:
-        search = router.search
+    def _search_route(self, capacity: OutboundCapacity, now: int) -> None:
+        search = capacity.router.search
         self.arrival, windows = search.find_route(
             self.receiver,
-            self._destination,
+            capacity.destination,
             self._ready_time,
-            ready_times={get_node_key(router.node): NEVER},
+            storage_size=capacity.charge,
+            ready_times=capacity.restrictions,
             hop_cost=self._hop_cost,
             lookahead=self._ready_time - now,
         )
@@ -62,12 +71,21 @@ class _OutboundWindow(GraphWindow):
 
 
 class OutboundCapacity:
-    """Its results hold for the time and the windows of the latest `load_windows`."""
+    """Its results hold for the time and the windows of the latest `load_windows`.
 
-    def __init__(self, router: BalancedRouter, destination: int) -> None:
-        self._router = router
-        self._destination = destination
-        self.is_overloaded = router.is_overloaded
+    With a `holding`, it counts only the links and relays that such bundles may use.
+    """
+
+    def __init__(
+        self, router: BalancedRouter, destination: int, holding: Holding | None = None
+    ) -> None:
+        self.router = router
+        self.destination = destination
+        self.restrictions = {get_node_key(router.node): NEVER}  # the searches' `ready_times`
+        self.charge = 0
+        if holding is not None:
+            self.restrictions.update(router.policies.get_bundle_restrictions(holding.header) or {})
+            self.charge = holding.charge
         self._now = 0
         self._windows: dict[int, _OutboundWindow] = {}  # by index, in order of start
         self._links: list[list[_OutboundWindow]] = []  # the windows with a route, the latest first
@@ -79,7 +97,7 @@ class OutboundCapacity:
 
     def _list_windows(self, now: int, end: int) -> tuple[list[int], int]:
         """Return the first windows in `now:end`, by start, and the start of the next one."""
-        search, node = self._router.search, self._router.node
+        search, node = self.router.search, self.router.node
         links = search.nodes[graph.LINK_OFFSET, node : node + 2]
         first, last = search.links[graph.WINDOW_OFFSET, links].tolist()
         windows = search.windows[:, first:last]
@@ -93,8 +111,7 @@ class OutboundCapacity:
         """Examine the first windows in `now:end`."""
         indexes, self.horizon = self._list_windows(now, end)
         self._windows = {
-            index: self._windows.get(index)
-            or _OutboundWindow(self._router, index, self._destination, now)
+            index: self._windows.get(index) or _OutboundWindow(self, index, now)
             for index in indexes
         }
         links: dict[int, list[_OutboundWindow]] = {}
@@ -120,7 +137,7 @@ class OutboundCapacity:
         Without `product_size`, that is an upper bound. With it, later hops get time for repairs,
         and each link's last round trip carries the copies that such a product needs.
         """
-        router, volume = self._router, 0.0
+        router, volume = self.router, 0.0
         latency_count = _ONWARD_MARGIN_LATENCIES if product_size else 0
         for windows in self._links:
             peer = windows[0].receiver
@@ -128,7 +145,7 @@ class OutboundCapacity:
             start = max(start, router.outages.get_resume_time(router.node, peer))
             repair_limit = NEVER  # for a first transmission on this link
             for window in windows:
-                if not window.can_arrive(router, self._now, expiry, latency_count):
+                if not window.can_arrive(self, self._now, expiry, latency_count):
                     continue
                 margin = latency_count * window.onward_latency
                 first = max(start, window.start)

@@ -1,0 +1,251 @@
+"""Finds the deadlines that could make other bytes expire (journal/delivery-before-deadlines.md).
+
+A node knows neither the later submissions nor other nodes' load, so it cannot tell whether the
+bundles that it postpones will still arrive. Samples of the whole forecast are therefore forwarded
+in order of priority and due time, with margins, by nodes that see only their own windows.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
+from heapq import heapify, heappop, heappush
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER, UNLIMITED
+from lighttime.plan.flow_table import get_flow_table
+from lighttime.plan.model import Flow, IntArray, Plan
+from lighttime.protocol.forwarding.deadlines import ENDANGERED_EXPIRIES_TABLE
+from lighttime.protocol.routing.policies import PolicyRestrictions
+from lighttime.protocol.routing.search import RouteSearch
+from lighttime.protocol.routing.window import GraphWindow
+from lighttime.solvers.resources import AIRTIME_FACTOR
+
+_SAMPLE_COUNT: Final = 1000  # for the bytes, and as many for the submissions
+_STORAGE_INTERVAL_COUNT: Final = 4096
+_MAX_SEARCHES_PER_SAMPLE: Final = 16  # on average; later samples count as lost
+_NEGLIGIBLE_WAIT_DIVISOR: Final = 100  # of a sample's lifetime
+
+_Hop = tuple[int, int]
+
+
+class _Sample(NamedTuple):
+    """`size` bytes of `stream` that are ready at `node` at `time`. The first fields rank them."""
+
+    negated_priority: int
+    due_time: int
+    stream: int
+    created: int
+    expiry: int
+    node: int
+    time: int
+    size: int
+    hops: tuple[_Hop, ...] = ()  # that they have taken
+
+
+def _list_samples(plan: Plan, stream: int, max_count: int, max_size: int) -> list[_Sample]:
+    """Return runs of the flow's submissions, in parts of at most `max_size` bytes."""
+    flow = plan.flows[stream]
+    count = flow.count_submissions(plan.end)
+    count_by_size = flow.count_bytes(plan.end) // max_size
+    bounds = np.linspace(0, count, min(count, max_count + count_by_size) + 1).astype(np.int64)
+    sizes = np.diff(flow.sum_sizes(bounds) + BUNDLE_HEADER_SIZE * bounds)
+    part_counts = -(-sizes // max_size)
+    last = bounds[1:] - 1
+    times, lifetimes = flow.get_times(last), flow.get_lifetimes(last)
+    due_times = times + np.minimum(flow.get_deadlines(last), lifetimes)
+    columns = [due_times, flow.get_times(bounds[:-1]), times + lifetimes, sizes // part_counts]
+    node = flow.source.node
+    return [
+        _Sample(-flow.priority, due_time, stream, created, expiry, node, max(0, created), size)
+        for due_time, created, expiry, size in np.repeat(columns, part_counts, axis=1).T.tolist()
+    ]
+
+
+class _Airtime:
+    """The idle intervals of `window`."""
+
+    def __init__(self, window: GraphWindow) -> None:
+        self.window = window
+        self.starts, self.ends = [window.start], [window.end]
+
+    def book_bytes(self, time: int, limit: int, size: int) -> tuple[int, int]:
+        """Book up to `size` bytes in `time:limit`. Return their number, and when they have left."""
+        starts, ends, byte_time = self.starts, self.ends, AIRTIME_FACTOR * self.window.byte_time
+        airtime = remaining = 1 + int(size * byte_time)
+        index = bisect_right(ends, time)
+        while remaining and index < len(ends) and (start := max(time, starts[index])) < limit:
+            time = min(ends[index], limit, start + remaining)
+            remaining -= time - start
+            idle = [(starts[index], start), (time, ends[index])]
+            starts[index : index + 1] = [first for first, end in idle if first < end]
+            ends[index : index + 1] = [end for first, end in idle if first < end]
+            index = bisect_right(ends, time)
+        return size * (airtime - remaining) // airtime, time
+
+
+class _Forwarding:
+    """`endangered` has the samples that load delays into the margin before their expiry."""
+
+    def __init__(self, plan: Plan, search: RouteSearch, hop_costs: list[int]) -> None:
+        self._plan, self._search, self._hop_costs = plan, search, hop_costs
+        self._policies = PolicyRestrictions(plan, search)
+        self._airtimes: dict[int, _Airtime] = {}  # by window
+        self._depleted: dict[int, dict[int, int]] = defaultdict(dict)  # `ready_times` by sender
+        self._interval = plan.end // _STORAGE_INTERVAL_COUNT + 1
+        self._free_sizes = {
+            index: np.full(_STORAGE_INTERVAL_COUNT + 1, int(node.bundle_capacity / AIRTIME_FACTOR))
+            for index, node in enumerate(plan.nodes)
+            if node.bundle_capacity < UNLIMITED
+        }
+        self._pending: list[_Sample] = []  # a heap
+        self.flow_hops: dict[int, set[_Hop]] = defaultdict(set)  # by stream
+        self.busy_hops: set[_Hop] = set()
+        self.endangered: list[_Sample] = []  # whose `hops` include their route without load
+
+    def forward_samples(self, samples: list[_Sample]) -> None:
+        self._pending = samples
+        heapify(samples)
+        search_count = _MAX_SEARCHES_PER_SAMPLE * len(samples) + self._search.windows.shape[1]
+        while samples:
+            sample: _Sample | None = heappop(samples)
+            excluded: dict[int, int] = {}
+            while sample is not None:
+                search_count -= 1
+                route = self._find_route(sample, excluded) if search_count > 0 else []
+                if route:
+                    sample = self._follow_route(sample, route, excluded)
+                    continue
+                if sample.due_time < sample.expiry:
+                    heappush(samples, sample._replace(due_time=sample.expiry))
+                else:
+                    self._store_sample(sample, sample.expiry)
+                    self._check_arrival(sample, NEVER)
+                break
+
+    def _search_route(self, sample: _Sample, ready_times: dict[int, int]) -> tuple[int, list[int]]:
+        flow = self._plan.flows[sample.stream]
+        return self._search.find_route(
+            sample.node,
+            flow.destination.node,
+            sample.time,
+            ready_times=ready_times | (self._policies.get_flow_restrictions(flow) or {}),
+            hop_cost=self._hop_costs[flow.priority == EXPEDITED],
+            deadline=min(self._plan.end, sample.due_time),
+        )
+
+    def _find_route(self, sample: _Sample, excluded: dict[int, int]) -> list[int]:
+        depleted, ends = self._depleted[sample.node], self._search.tables.ends
+        # A window that is removed too early is only found depleted again.
+        while depleted and ends[window := next(iter(depleted))] <= sample.time:
+            del depleted[window]
+        return self._search_route(sample, excluded | depleted)[1]
+
+    def _follow_route(
+        self, sample: _Sample, route: list[int], excluded: dict[int, int]
+    ) -> _Sample | None:
+        """Forward `sample` until a window lacks space; exclude that, and return what remains."""
+        for index in route:
+            if index not in self._airtimes:
+                self._airtimes[index] = _Airtime(GraphWindow(self._search, index))
+        airtimes = [self._airtimes[index] for index in route]
+        limits = [min(self._plan.end, sample.due_time)]  # of each hop's arrival, the last first
+        for airtime in airtimes[:0:-1]:
+            limits.append(min(airtime.window.end, limits[-1] - airtime.window.latency))
+        for position, airtime in enumerate(airtimes):
+            window, limit = airtime.window, limits.pop() - airtime.window.latency
+            hop, ready_time = (sample.node, window.receiver), max(sample.time, window.start)
+            start, size = max(ready_time, excluded.get(route[position], 0)), sample.size
+            retry_time = NEVER
+            if limits and window.receiver in self._free_sizes:
+                departure = max(start, airtimes[position + 1].window.start)
+                size, retry_time = self._fit_storage(window.receiver, start, departure, size)
+            size, time = airtime.book_bytes(start, limit, size)
+            self.flow_hops[sample.stream].add(hop)
+            max_wait = (sample.expiry - sample.created) // _NEGLIGIBLE_WAIT_DIVISOR
+            if size < sample.size or time - ready_time > max_wait:
+                self.busy_hops.add(hop)
+            if not airtime.ends:
+                self._depleted[sample.node][route[position]] = NEVER
+            self._store_sample(sample._replace(size=size), time + 2 * window.latency)
+            hops = (*sample.hops, hop)
+            sent = sample._replace(
+                node=window.receiver, time=time + window.latency, size=size, hops=hops
+            )
+            if size and not limits:
+                self._check_arrival(sent, sent.time)
+            if size < sample.size:
+                if size and limits:
+                    heappush(self._pending, sent)
+                excluded[route[position]] = retry_time
+                return sample._replace(size=sample.size - size)
+            sample = sent
+        return None
+
+    def _fit_storage(self, relay: int, start: int, end: int, size: int) -> tuple[int, int]:
+        """Return the part of `size` that `relay` can store in `start:end`, and when to retry."""
+        first = start // self._interval
+        free_sizes = self._free_sizes[relay][first : end // self._interval + 1]
+        if (free_size := int(free_sizes.min(initial=size))) == size:
+            return size, NEVER
+        last = first + np.flatnonzero(free_sizes == free_size).item(-1)
+        return max(0, free_size), (last + 1) * self._interval
+
+    def _store_sample(self, sample: _Sample, end: int) -> None:
+        if sample.node in self._free_sizes:
+            intervals = slice(sample.time // self._interval, end // self._interval + 1)
+            self._free_sizes[sample.node][intervals] -= sample.size
+
+    def _check_arrival(self, sample: _Sample, arrival: int) -> None:
+        lifetime = sample.expiry - sample.created
+        if arrival <= min(self._plan.end, sample.created + lifetime / AIRTIME_FACTOR):
+            return
+        node = self._plan.flows[sample.stream].source.node
+        original = sample._replace(node=node, time=max(0, sample.created), due_time=sample.expiry)
+        idle_arrival, route = self._search_route(original, {})
+        if arrival - idle_arrival > lifetime // _NEGLIGIBLE_WAIT_DIVISOR:
+            receivers = [*map(self._search.get_receiver, route)]
+            hops = zip([node, *receivers], receivers, strict=False)
+            self.endangered.append(sample._replace(hops=(*sample.hops, *hops)))
+
+
+def _is_at_relay(sample: _Sample, flow: Flow) -> bool:
+    return sample.node not in (flow.source.node, flow.destination.node)
+
+
+def find_endangered_expiries(
+    plan: Plan, search: RouteSearch, hop_costs: list[int]
+) -> dict[str, IntArray]:
+    """Return ENDANGERED_EXPIRIES_TABLE, or no table if no deadline endangers a sample.
+
+    A flow endangers the samples of its priority with which it shares a busy hop.
+    """
+    streams = get_flow_table(plan).deadline_streams
+    if not streams:
+        return {}
+    min_priority = min(plan.flows[stream].priority for stream in streams)
+    sizes = {
+        stream: flow.count_bytes(plan.end)
+        for stream, flow in enumerate(plan.flows)
+        if flow.priority >= min_priority and flow.source.node != flow.destination.node
+    }
+    max_count = max(1, _SAMPLE_COUNT // max(1, len(sizes)))
+    max_size = sum(sizes.values()) // _SAMPLE_COUNT + BUNDLE_HEADER_SIZE
+    forwarding = _Forwarding(plan, search, hop_costs)
+    forwarding.forward_samples(
+        [item for stream in sizes for item in _list_samples(plan, stream, max_count, max_size)]
+    )
+    expiries: dict[tuple[int, _Hop], tuple[int, int]] = {}  # by priority and hop
+    for sample in forwarding.endangered:
+        flow = plan.flows[sample.stream]
+        # At a relay, even a bundle that expires earlier displaces it, by choosing that relay.
+        time = sample.created if _is_at_relay(sample, flow) else sample.expiry
+        for hop in forwarding.busy_hops.intersection(sample.hops):
+            first, last = expiries.get((flow.priority, hop), (NEVER, 0))
+            expiries[flow.priority, hop] = min(first, time), max(last, sample.expiry)
+    table = np.repeat([[NEVER], [0]], len(plan.flows), axis=1)
+    for stream in streams:
+        for hop in forwarding.flow_hops[stream]:
+            first, last = expiries.get((plan.flows[stream].priority, hop), (NEVER, 0))
+            table[:, stream] = min(first, table[0, stream]), max(last, table[1, stream])
+    return {ENDANGERED_EXPIRIES_TABLE: table} if table[1].any() else {}
