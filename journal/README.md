@@ -93,6 +93,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [route-search](route-search.md) | Route search and cache |
 | [routing-cost](routing-cost.md) | The cost of routing at 1,000 nodes |
 | [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |
+| [samples](samples.md) | One list of changes, and one way to build a sample |
 | [scale-out](scale-out.md) | Scaling out |
 | [scenario-loading](scenario-loading.md) | Loading scenarios |
 | [schedule-formats](schedule-formats.md) | Teams' own tables: mappings, two-way rows, workbooks and simple schedules |

@@ -30,10 +30,10 @@ def test_fault_that_matches_nothing_is_refused(tmp_path, keys, message):
         load_scenario_text(tmp_path, f"faults = [{{{keys}}}]", PLAN)
 
 
-def test_written_scenario_has_only_the_faults_that_match(tmp_path):
+def test_written_fault_loads_with_its_idle_links(tmp_path):
     text = 'faults = [{kind = "outage", link = "a<->b", start = 900, end = 2500}]'
     write_files(tmp_path / "copy", format_scenario(load_scenario_text(tmp_path, text, PLAN)))
-    assert [fault.links for fault in load_scenario(tmp_path / "copy").faults] == [[1]]
+    assert [fault.links for fault in load_scenario(tmp_path / "copy").faults] == [[0, 1]]
 
 
 def test_outage_may_cover_only_passes_that_an_update_cancels(tmp_path):

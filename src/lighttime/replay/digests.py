@@ -34,7 +34,7 @@ def compute_plugin_digest(settings: Settings) -> str:
 
 def remove_locations(scenario: Scenario) -> Scenario:
     """Return `scenario` without the paths and line numbers that only its messages have."""
-    return replace(scenario, warnings=[], flow_locations={}, backlog_lines={})
+    return replace(scenario, warnings=[], flow_locations={}, backlog_lines={}, source_path="")
 
 
 def compute_context_digest(value: object) -> str:

@@ -21,6 +21,7 @@ from lighttime.replay.digests import (
 from lighttime.replay.samples import SampleModel
 from lighttime.replay.simulation import TrialResult
 from lighttime.replay.worker import Trial
+from lighttime.scenario.model import Scenario
 
 FORMAT_VERSION: Final = 3
 TRIAL_LOG_NAME: Final = "trials.jsonl"
@@ -39,7 +40,7 @@ class TrialLog:
         self.path = directory / TRIAL_LOG_NAME if directory else None
         scenario = remove_locations(model.scenario)
         self._context = compute_context_digest(replace(model, scenario=scenario))
-        self._branch_changes = [scenario.branch.change] if scenario.branch else []
+        self._branch_changes = [branch.change for branch in scenario.list_branches()]
         self.results: dict[str, TrialResult] = {}
         if self.path and self.path.exists():
             for line in self.path.read_bytes().splitlines():
@@ -68,6 +69,16 @@ def find_unused_path(path: Path) -> Path:
     """Return `path` or, if it exists, the first free one of `path-2`, `path-3` and so on."""
     paths = chain([path], (Path(f"{path}-{index}") for index in count(2)))
     return next(candidate for candidate in paths if not candidate.exists())
+
+
+def check_scenario_path(scenario: Scenario, directory: Path, output_names: Iterable[str]) -> None:
+    """Raise `InputError` if `archive_outputs` would move the files of `scenario`."""
+    for name in output_names if scenario.source_path else ():
+        if Path(scenario.source_path).is_relative_to(directory.resolve() / name):
+            raise InputError(
+                f"{scenario.source_path}: this input would be replaced with {directory / name}; "
+                "choose another --out"
+            )
 
 
 @contextlib.contextmanager

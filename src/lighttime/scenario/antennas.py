@@ -7,7 +7,6 @@ import numpy as np
 from lighttime.plan.model import ContactTable, IntArray, Node, Plan
 from lighttime.plan.overrides import WILDCARD, compute_specificity, matches_pattern
 from lighttime.scenario.intervals import clip_to_windows, find_passes
-from lighttime.scenario.link_roles import find_wired_links as find_wired_links
 
 Interval = tuple[int, int]
 

@@ -14,15 +14,21 @@ from msgspec import structs
 
 from lighttime.plan.constants import MILLISECOND, NEVER
 from lighttime.plan.cursor import compute_airtime
+from lighttime.plan.document import StructT
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import UNSTATED, ContactTable, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
-from lighttime.scenario.antennas import find_wired_links
 from lighttime.scenario.change_types import Branch, Change, NewContact
 from lighttime.scenario.contact_list import compute_link_keys
 from lighttime.scenario.damage import apply_fault, bound_rates
-from lighttime.scenario.faults import build_fault, find_links, list_affected_links
+from lighttime.scenario.faults import (
+    build_fault,
+    cover_added_links,
+    cover_added_time,
+    find_links,
+    list_affected_links,
+)
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import (
     clip_to_windows,
@@ -31,7 +37,9 @@ from lighttime.scenario.intervals import (
     splice_contacts,
     subtract_contacts,
 )
-from lighttime.scenario.later_start import drop_superseded_revisions
+from lighttime.scenario.later_start import drop_superseded_revisions, restore_start
+from lighttime.scenario.link_roles import find_wired_links
+from lighttime.scenario.link_values import transfer_link_values
 from lighttime.scenario.model import LinkFault, Scenario
 from lighttime.scenario.products import change_products, check_product_rule, is_applicable_rule
 from lighttime.scenario.revisions import merge_revisions
@@ -45,7 +53,15 @@ _MUTABLE_SETTINGS: Final = (
     "routing", "timers", "hops", "ltp.block_size", "ltp.checkpoint_interval", "ltp.max_retries",
     "ltp.max_sessions",
 )  # fmt: skip
-_TIMED_FIELDS: Final = ("assignments", "cancellations", "new_contacts", "faults", "products")
+TIME_FIELDS: Final = ("at", "start", "end")
+
+
+def shift_table(table: StructT, offset: int) -> StructT:
+    """Return the cancellation or fault `table` with its times later by `offset`."""
+    times = {name: getattr(table, name, None) for name in TIME_FIELDS}
+    return structs.replace(
+        table, **{name: time + offset for name, time in times.items() if time is not None}
+    )
 
 
 def _flatten_settings(value: object, key: str = "") -> Iterator[tuple[str, object]]:
@@ -85,7 +101,11 @@ def get_past_scenario(scenario: Scenario, time: int) -> Scenario:
         revisions=branch.revisions,
         scripted_changes=tuple(item for item in scenario.scripted_changes if item.time < time),
         branch=None,
-        **structs.asdict(branch.inputs),
+        actual=branch.inputs.actual,
+        faults=branch.inputs.faults,
+        crashes=branch.inputs.crashes,
+        error_model=branch.inputs.error_model,
+        uncut=branch.inputs.uncut,
     )
 
 
@@ -117,20 +137,23 @@ def _add_links(scenario: Scenario, contacts: Sequence[NewContact]) -> Scenario:
         return replace(table, offsets=table.offsets[offset_indexes])
 
     def move_scenario(scheduled: Scenario) -> Scenario:
+        moved_plan = replace(
+            scheduled.plan,
+            link_source=links[0].copy(),
+            link_destination=links[1].copy(),
+            link_type=links[2].copy(),
+            contacts=move_table(scheduled.plan.contacts),
+        )
+        faults = [
+            structs.replace(fault, links=link_map[fault.links].tolist())
+            for fault in scheduled.faults
+        ]
+        added_links = set(range(len(keys))).difference(link_map.tolist())
         return replace(
             scheduled,
-            plan=replace(
-                scheduled.plan,
-                link_source=links[0].copy(),
-                link_destination=links[1].copy(),
-                link_type=links[2].copy(),
-                contacts=move_table(scheduled.plan.contacts),
-            ),
+            plan=moved_plan,
             actual=scheduled.actual and move_table(scheduled.actual),
-            faults=[
-                structs.replace(fault, links=link_map[fault.links].tolist())
-                for fault in scheduled.faults
-            ],
+            faults=cover_added_links(faults, moved_plan, added_links),
             revisions=[
                 structs.replace(revision, contacts=move_table(revision.contacts))
                 for revision in scheduled.revisions
@@ -163,18 +186,26 @@ def _require_future(plan: Plan, start: int, time: int, subject: str = "it") -> N
         )
 
 
-def resolve_cancellation(scenario: Scenario, table: CancellationTable, time: int) -> LinkFault:
-    """Return the time that `table` removes from the schedule. It starts at `time` by default."""
+def _list_scheduled_tables(scenario: Scenario) -> Iterator[ContactTable]:
+    yield scenario.plan.get_scheduled_plan().contacts
+    yield from (item.scheduled or item.contacts for item in scenario.revisions)
+
+
+def resolve_cancellation(
+    scenario: Scenario, base: Scenario, table: CancellationTable, time: int
+) -> LinkFault:
+    """Return the time that `table` removes from the schedule. It starts at `time` by default.
+
+    `scenario` is `base` with the earlier changes at `time`, whose cancellations it may repeat.
+    """
     plan, start = scenario.plan, time if table.start is None else table.start
     _require_future(plan, start, time)
     if table.end is not None and table.end <= start:
         raise InputError(f"it must end after its start, {describe_plan_time(plan, start)}")
     links = find_links(table.link, table.link_type, plan)
     fault = LinkFault(links, start, table.end or NEVER, outage=True)
-    scheduled = restore_schedule(scenario)
-    if not list_affected_links(
-        fault, merge_revisions(scheduled.plan, scheduled.revisions).contacts
-    ):
+    tables = (contacts for item in (scenario, base) for contacts in _list_scheduled_tables(item))
+    if not any(list_affected_links(fault, contacts) for contacts in tables):
         end = f"to {describe_plan_time(plan, table.end)}" if table.end else "on"
         raise InputError(
             f"link {table.link!r} has no planned contact from "
@@ -195,7 +226,9 @@ def resolve_fault(scenario: Scenario, table: FaultTable, time: int) -> list[Link
     effect = build_fault(table, plan, find_passes(plan.contacts), contacts)
     start = effect.time if isinstance(effect, Crash) else min(fault.start for fault in effect)
     _require_future(plan, start, time)
-    return effect
+    if isinstance(effect, Crash):
+        return effect
+    return [structs.replace(fault, table=shift_table(table, scenario.start)) for fault in effect]
 
 
 def check_new_contact(plan: Plan, contact: NewContact, time: int) -> None:
@@ -280,29 +313,42 @@ def _revise_knowledge(
     return earlier + [structs.replace(item, contacts=edit(item.contacts)) for item in later]
 
 
+def _add_actual_time(actual: ContactTable, added: ContactTable, own: Scenario) -> ContactTable:
+    """Return `actual` with `added`. What the files of the scenario `own` record of it remains."""
+    assert own.actual
+    planned = own.plan.contacts
+    added = transfer_link_values(added, planned, own.actual, "worse median")
+    added = subtract_contacts(added, subtract_contacts(planned, own.actual))
+    unplanned = subtract_contacts(own.actual, planned)
+    return overlay_contacts(actual, subtract_contacts(added, unplanned))
+
+
 def _change_contacts(
-    scenario: Scenario, start: int, change: Change, cuts: list[LinkFault], link_times: IntArray
+    scenario: Scenario, base: Scenario, change: Change, cuts: list[LinkFault], link_times: IntArray
 ) -> Scenario:
-    """Edit the scheduled contacts of `scenario`, whose times are later by `start`."""
-    plan = scenario.plan
+    """Edit the scheduled contacts of `scenario`, whose times are later by `base.start`."""
+    plan, start, actual, faults = scenario.plan, base.start, scenario.actual, scenario.faults
     added = _tabulate_new_contacts(plan, change.new_contacts, start, link_times + start)
 
-    def edit_table(table: ContactTable) -> ContactTable:
+    def cut_table(table: ContactTable) -> ContactTable:
         for cut in cuts:
             end = min(NEVER, cut.end + start)
             table = apply_fault(table, structs.replace(cut, start=cut.start + start, end=end))
+        return table
+
+    def add_contacts(table: ContactTable) -> ContactTable:
         return overlay_contacts(table, added) if change.new_contacts else table
 
-    actual = scenario.actual
-    if actual and change.new_contacts:  # a recorded outage remains
-        outages = subtract_contacts(plan.contacts, actual)
-        actual = overlay_contacts(actual, subtract_contacts(added, outages))
-    return replace(
-        scenario,
-        plan=replace(plan, contacts=edit_table(plan.contacts)),
-        actual=actual,
-        revisions=_revise_knowledge(scenario, (change.time or 0) + start, edit_table),
-    )
+    cut_plan = replace(plan, contacts=cut_table(plan.contacts))
+    plan = replace(plan, contacts=add_contacts(cut_plan.contacts))
+    if change.new_contacts:
+        faults = cover_added_time(faults, cut_plan, plan, link_times + start)
+    if actual and change.new_contacts:
+        own = restore_schedule(restore_start(get_past_scenario(base, 0)))
+        actual = _add_actual_time(actual, added, own)
+    time = (change.time or 0) + start
+    revisions = _revise_knowledge(scenario, time, lambda table: add_contacts(cut_table(table)))
+    return replace(scenario, plan=plan, actual=actual, faults=faults, revisions=revisions)
 
 
 def _restore_past_allocation(scenario: Scenario, base: ContactTable, time: int) -> Scenario:
@@ -319,44 +365,43 @@ def _restore_past_allocation(scenario: Scenario, base: ContactTable, time: int) 
     return replace(scenario, plan=replace(scenario.plan, contacts=contacts))
 
 
+def _apply_step(
+    scenario: Scenario, base: Scenario, step: Change, link_times: IntArray, is_revision: bool
+) -> Scenario:
+    """`scenario` is `base` with the earlier steps. `is_revision` forces a revision of the plan."""
+    time = step.time or 0
+    cuts = [resolve_cancellation(scenario, base, table, time) for table in step.cancellations]
+    if cuts or step.new_contacts or is_revision:
+        cuts = [part for cut in cuts for part in _delay_fault(cut, link_times)]
+        edit = partial(_change_contacts, base=base, change=step, cuts=cuts, link_times=link_times)
+        scenario = change_schedule(scenario, edit)
+        scenario = _restore_past_allocation(scenario, base.plan.contacts, time)
+    faults, crashes = [*scenario.faults], [*scenario.crashes]
+    for table in step.faults:
+        if isinstance(effect := resolve_fault(scenario, table, time), Crash):
+            crashes.append(effect)
+        else:
+            faults += [part for fault in effect for part in _delay_fault(fault, link_times)]
+    return replace(scenario, faults=faults, crashes=crashes)
+
+
 def _build_branch(base: Scenario, change: Change, time: int, past_seed: int) -> Scenario:
     for contact in change.new_contacts:
         check_new_contact(base.plan, contact, time)
     for rule in change.products:
         check_product_rule(rule, base.plan, time)
-    cuts = [resolve_cancellation(base, table, time) for table in change.cancellations]
-    if (extended := _add_links(base, change.new_contacts)) is not base:
-        if base.scripted_changes:  # their tables need the link too
-            extended = edit_unchanged_scenario(
-                base, partial(_add_links, contacts=change.new_contacts)
-            )
-        old, new = (
-            compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
-            for plan in (base.plan, extended.plan)
-        )
-        cuts = [
-            structs.replace(cut, links=new.searchsorted(old[cut.links]).tolist()) for cut in cuts
-        ]
+    if (extended := _add_links(base, change.new_contacts)) is not base and base.scripted_changes:
+        # The tables of the earlier changes need the link too.
+        extended = edit_unchanged_scenario(base, partial(_add_links, contacts=change.new_contacts))
     scenario = base = extended
     link_times = _compute_link_times(base, time)
-    if cuts or change.new_contacts or (time and (change.assignments or change.products)):
-        cuts = [part for cut in cuts for part in _delay_fault(cut, link_times)]
-        edit = partial(
-            _change_contacts, start=base.start, change=change, cuts=cuts, link_times=link_times
-        )
-        scenario = _restore_past_allocation(change_schedule(base, edit), base.plan.contacts, time)
-    faults, crashes = [*scenario.faults], [*scenario.crashes]
-    for table in change.faults:
-        if isinstance(effect := resolve_fault(scenario, table, time), Crash):
-            crashes.append(effect)
-        else:
-            faults += [part for fault in effect for part in _delay_fault(fault, link_times)]
+    is_revision = bool(time and (change.assignments or change.products))
+    for step in change.list_steps():
+        scenario = _apply_step(scenario, base, step, link_times, is_revision)
     plan = base.plan
     return replace(
         scenario,
         plan=replace(scenario.plan, flows=change_products(plan.flows, change.products, time)),
-        faults=faults,
-        crashes=crashes,
         revisions=scenario.revisions if time else drop_superseded_revisions(scenario.revisions),
         branch=Branch(
             *(time, past_seed, change, link_times, plan.contacts, plan.schedule),
@@ -379,23 +424,27 @@ def _append_change(scenario: Scenario, branch: Branch, change: Change) -> Scenar
     return script_branch(branched, branch.keeps_seed)
 
 
-def _remove_inapplicable_rules(branch: Branch, plan: Plan) -> Change:
-    rules = (rule for rule in branch.change.products if is_applicable_rule(rule, plan, branch.time))
-    return structs.replace(branch.change, products=tuple(rules))
-
-
-def edit_unchanged_scenario(scenario: Scenario, edit: Callable[[Scenario], Scenario]) -> Scenario:
-    """Apply `edit` to `scenario` without its branches, and then their changes again.
+def edit_unchanged_scenario(
+    scenario: Scenario,
+    edit: Callable[[Scenario], Scenario],
+    edit_change: Callable[[Branch], Change] = lambda branch: branch.change,
+) -> Scenario:
+    """Apply `edit` to `scenario` without its branches, and then `edit_change` of each branch.
 
     A product rule is omitted if `edit` has removed all the products that it could change.
     """
     edited = edit(get_past_scenario(scenario, 0))
+
+    def select_change(branch: Branch) -> Change:
+        change, plan = edit_change(branch), edited.plan
+        rules = (rule for rule in change.products if is_applicable_rule(rule, plan, branch.time))
+        return structs.replace(change, products=tuple(rules))
+
     for item in scenario.scripted_changes:
-        edited = _append_change(edited, item, _remove_inapplicable_rules(item, edited.plan))
+        edited = _append_change(edited, item, select_change(item))
     if (branch := scenario.branch) is None:
         return edited
-    change = _remove_inapplicable_rules(branch, edited.plan)
-    return branch_scenario(edited, change, branch.past_seed)
+    return branch_scenario(edited, select_change(branch), branch.past_seed)
 
 
 def insert_scripted_change(scenario: Scenario, change: Change) -> Scenario:
@@ -441,13 +490,9 @@ def branch_scenario(scenario: Scenario, change: Change, past_seed: int | None = 
             "and can have only one; use that time"
         )
     require_later_time(scenario, time)
-    changes = [branch.change, change] if branch else [change]
-    fields: dict[str, Any] = {
-        name: tuple(item for part in changes for item in getattr(part, name))
-        for name in _TIMED_FIELDS
-        if time or name != "assignments"
-    }
+    merged = (branch.change if branch else Change("", time=time)).append_change(change)
+    if not time:
+        merged = structs.replace(merged, assignments=())
     if past_seed is None:
         past_seed = branch.past_seed if branch else scenario.seed
-    merged = Change(change.description, time=time, **fields)
     return _build_branch(get_base_scenario(scenario), merged, time, past_seed)

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path
-from typing import Any, Final
+from typing import Any
 
 import numpy as np
 from msgspec import structs
@@ -26,6 +26,7 @@ from lighttime.plan.settings_file import (
 )
 from lighttime.plan.units import format_count, format_duration
 from lighttime.scenario.branches import (
+    TIME_FIELDS,
     branch_scenario,
     check_new_contact,
     describe_immutable_key,
@@ -33,6 +34,7 @@ from lighttime.scenario.branches import (
     list_immutable_keys,
     resolve_cancellation,
     resolve_fault,
+    shift_table,
 )
 from lighttime.scenario.change_types import Change, NewContact
 from lighttime.scenario.contact_checks import check_not_empty
@@ -46,20 +48,10 @@ from lighttime.scenario.pass_losses import list_loss_warnings
 from lighttime.scenario.products import check_product_rule, count_matches
 from lighttime.scenario.schema import CancellationTable, ChangeTable, FaultTable, ProductTable
 
-_TIME_FIELDS: Final = ("at", "start", "end")
-
 
 def get_file_epoch(scenario: Scenario) -> int | None:
     """Return the Unix time from which the times in the scenario's files count."""
     return scenario.plan.start_unix_time - scenario.start if scenario.plan.has_epoch else None
-
-
-def shift_table(table: StructT, offset: int) -> StructT:
-    """Return the cancellation or fault `table` with its times later by `offset`."""
-    times = {name: getattr(table, name, None) for name in _TIME_FIELDS}
-    return structs.replace(
-        table, **{name: time + offset for name, time in times.items() if time is not None}
-    )
 
 
 def _choose_link_type(plan: Plan, source: int, destination: int, name: str) -> int:
@@ -170,7 +162,7 @@ class ChangeReader:
             if table is None or len(document.problems) > problem_count:
                 continue
             table = shift_table(table, -start)
-            if any((getattr(table, name, None) or 0) < 0 for name in _TIME_FIELDS):
+            if any((getattr(table, name, None) or 0) < 0 for name in TIME_FIELDS):
                 message = f"this changes the past: the scenario starts at {format_duration(start)}"
                 document.report_problem(item_path, message)
             else:
@@ -238,7 +230,7 @@ class ChangeReader:
         cancellations, faults = [], []
         for item, path in self._read_tables(table.cancel, CancellationTable, (*key_path, "cancel")):
             with self._report_errors(path):
-                resolve_cancellation(self._base, item, self._time)
+                resolve_cancellation(self._scenario, self._base, item, self._time)
                 cancellations.append(item)
         new_contacts = self._read_new_contacts(table.add_contacts, (*key_path, "add_contacts"))
         change = Change(

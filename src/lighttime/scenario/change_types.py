@@ -1,5 +1,6 @@
 """A change to a scenario as a plain value, and the branch from which a change holds."""
 
+from itertools import pairwise
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -44,6 +45,14 @@ class AddedContact(NamedTuple):
     template_time: int
 
 
+class SettingEdit(NamedTuple):
+    """Replaces the assignments to `key` of the scenario's change at `time`."""
+
+    time: int
+    key: str
+    value: str = ""  # empty to omit the key
+
+
 class Change(msgspec.Struct, frozen=True):
     """All times are plan times, which count from `Scenario.start`."""
 
@@ -57,18 +66,55 @@ class Change(msgspec.Struct, frozen=True):
     crash: Crash | None = None
     details: tuple[str, ...] = ()  # every pass or product, where `description` abridges them
     is_request: bool = False  # the user gets it as a scenario, even if it changes only settings
-    deferred_rows: tuple[tuple[int, int], ...] = ()  # listed flows, and a row to omit from each
+    # Flows, and a row to omit from each. A periodic flow ends before that row.
+    deferred_rows: tuple[tuple[int, int], ...] = ()
     parts: tuple["Change", ...] = ()  # the passes or deferrals that it consists of
     relaxations: tuple[Relaxation, ...] = ()  # faults and limits to remove
     rate_factors: tuple[tuple[int, float], ...] = ()  # links, and a factor for all their rates
+    setting_edits: tuple[SettingEdit, ...] = ()
     # `assignments` and the fields below hold from this time, and no node knows of them earlier.
-    # The other edits above are always known from the start, like `new_contacts` without a `time`.
+    # The other edits above name the links, passes and flows that the scenario's changes have
+    # left. They edit its own files, as do `new_contacts` without a `time`.
     # The other fields below need one.
     time: int | None = None
     cancellations: tuple[CancellationTable, ...] = ()
     new_contacts: tuple[NewContact, ...] = ()  # added after `cancellations`
     faults: tuple[FaultTable, ...] = ()
     products: tuple[ProductTable, ...] = ()  # a later rule overrides an earlier one
+    # Where each further step begins in `cancellations`, `new_contacts` and `faults`. A step applies
+    # these three in that order, to the plan that the earlier steps have left.
+    step_offsets: tuple[tuple[int, int, int], ...] = ()
+
+    def list_steps(self) -> list["Change"]:
+        """Return each step as a change with only its cancellations, contacts and faults."""
+        ends = len(self.cancellations), len(self.new_contacts), len(self.faults)
+        return [
+            Change(
+                "",
+                time=self.time,
+                cancellations=self.cancellations[first[0] : last[0]],
+                new_contacts=self.new_contacts[first[1] : last[1]],
+                faults=self.faults[first[2] : last[2]],
+            )
+            for first, last in pairwise([(0, 0, 0), *self.step_offsets, ends])
+        ]
+
+    def append_change(self, later: "Change") -> "Change":
+        """Return the timed fields of this change followed by those of `later`."""
+        merged = Change(later.description, self.assignments + later.assignments, time=self.time)
+        for step in (*self.list_steps(), *later.list_steps()):
+            offsets, last = merged.step_offsets, merged.list_steps()[-1]
+            if (last.new_contacts or last.faults) and (step.cancellations or step.new_contacts):
+                ends = len(merged.cancellations), len(merged.new_contacts), len(merged.faults)
+                offsets = (*offsets, ends)
+            merged = msgspec.structs.replace(
+                merged,
+                cancellations=merged.cancellations + step.cancellations,
+                new_contacts=merged.new_contacts + step.new_contacts,
+                faults=merged.faults + step.faults,
+                step_offsets=offsets,
+            )
+        return msgspec.structs.replace(merged, products=self.products + later.products)
 
     @property
     def needs_scenario(self) -> bool:
@@ -76,6 +122,7 @@ class Change(msgspec.Struct, frozen=True):
         return (
             self.is_request
             or bool(self.added_contacts or self.new_contacts or self.rate_factors)
+            or bool(self.setting_edits)
             or self.time is not None
         )
 
@@ -88,7 +135,8 @@ class Change(msgspec.Struct, frozen=True):
         """Whether it has edits of the plan that nodes know from the start."""
         edits = self.added_contacts, self.kept_counts, self.deferred_rows, self.rate_factors
         new_contacts = self.time is None and self.new_contacts
-        return any((*edits, new_contacts, self.lost_pass, self.crash)) or self.load != 1
+        others = self.setting_edits, self.lost_pass, self.crash
+        return any((*edits, new_contacts, *others)) or self.load != 1
 
 
 class Branch(msgspec.Struct, frozen=True, eq=False):

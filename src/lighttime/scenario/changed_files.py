@@ -11,7 +11,14 @@ import numpy as np
 
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration
-from lighttime.scenario.changes import Change, change_scenario, expand_assignments
+from lighttime.scenario.branches import get_past_scenario
+from lighttime.scenario.changes import (
+    Change,
+    change_scenario,
+    expand_assignments,
+    find_adding_branch,
+)
+from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import subtract_contacts
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
@@ -28,6 +35,13 @@ def format_changed_scenario(
     return format_scenario(replace(changed, settings=settings), header)
 
 
+def describe_change_entry(scenario: Scenario, time: int) -> str:
+    """Return the name, in the scenario's files, of its change at the plan time `time`."""
+    plan, branch = scenario.plan, scenario.branch
+    name = "[branch]" if branch and branch.time == time else "the [[changes]] entry"
+    return f"{name} at {describe_plan_time(plan, time + scenario.start * (not plan.has_epoch))}"
+
+
 def _list_contact_remarks(scenario: Scenario, changes: Sequence[Change]) -> Iterator[str]:
     """Yield how to apply the added contacts of `changes`, and the usable time that they take."""
     plan = scenario.plan
@@ -35,9 +49,19 @@ def _list_contact_remarks(scenario: Scenario, changes: Sequence[Change]) -> Iter
         yield f"Times hold at {names}: arrivals are in receive time."
     else:
         yield "Times are transmit times. A receiver's are later by the light time."
-    if scenario.actual:
+    branches = [
+        find_adding_branch(scenario, item) for change in changes for item in change.added_contacts
+    ]
+    times = {
+        branch.time if branch else None for branch in branches
+    }  # None for the planned contacts
+    times |= {change.time if scenario.branch else None for change in changes if change.new_contacts}
+    for time in sorted(item for item in times if item is not None):
+        subject = "time beside the passes that it adds" if len(times) > 1 else "this time"
+        yield f"List {subject} in `add_contacts` of {describe_change_entry(scenario, time)}."
+    if scenario.actual and None in times:
         yield "Change the actual contacts in the same way, but not on links that follow the plan."
-    if scenario.revisions:
+    if get_past_scenario(scenario, 0).revisions and None in times:
         yield "Change the first plan and each update. Add only the time that a file lacks,"
         yield "also where it does not have the contact that a line names."
     # Candidate passes take only free antennas, and can add links.

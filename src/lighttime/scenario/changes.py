@@ -1,5 +1,6 @@
 """What-if changes to a scenario, and what replays of them delivered."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from functools import partial
@@ -8,15 +9,17 @@ import msgspec
 import numpy as np
 from msgspec import structs
 
-from lighttime.plan.model import ContactTable, Flow, IntArray, Plan
+from lighttime.plan.model import UNSTATED, ContactTable, IntArray, Plan
 from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings, split_assignment
-from lighttime.plan.submissions import attach_submissions, scale_traffic
+from lighttime.plan.submissions import scale_traffic
 from lighttime.scenario.branches import branch_scenario, edit_unchanged_scenario
 from lighttime.scenario.change_types import AddedContact as AddedContact
+from lighttime.scenario.change_types import Branch, NewContact, SettingEdit
 from lighttime.scenario.change_types import Change as Change
-from lighttime.scenario.faults import build_pass_faults
+from lighttime.scenario.faults import build_pass_faults, cover_added_time
+from lighttime.scenario.flow_edits import remove_submissions
 from lighttime.scenario.intervals import (
     find_passes,
     overlay_contacts,
@@ -124,29 +127,6 @@ def _tabulate_added_time(table: ContactTable, contacts: Iterable[AddedContact]) 
     return replace(added, offsets=offsets)
 
 
-def list_kept_rows(count: int, kept_count: int) -> list[int]:
-    """Return `kept_count` evenly spaced indexes below `count`."""
-    return [index * count // kept_count for index in range(kept_count)]
-
-
-def compute_thinned_interval(plan: Plan, flow: Flow, kept_count: int) -> int:
-    """Return the interval at which the periodic `flow` has `kept_count` submissions."""
-    return -(-flow.count_submissions(plan.end) * flow.interval // kept_count)
-
-
-def _keep_rows(flow: Flow, rows: list[int]) -> Flow:
-    if not (rows and flow.submissions):
-        return structs.replace(flow, original_source=None).select_period(0, 0)  # a backlog too
-    return attach_submissions(flow, flow.submissions.select_rows(np.array(rows)))
-
-
-def _thin_flow(plan: Plan, flow: Flow, kept_count: int) -> Flow:
-    """Keep `kept_count` submissions of unchanged size, spread over the same period."""
-    if flow.submissions or not kept_count:
-        return _keep_rows(flow, list_kept_rows(flow.count_submissions(plan.end), kept_count))
-    return structs.replace(flow, interval=compute_thinned_interval(plan, flow, kept_count))
-
-
 def _add_contacts(scenario: Scenario, contacts: list[AddedContact]) -> Scenario:
     """Added time has the planned and the actual values of its template."""
     planned, actual = scenario.plan.contacts, scenario.actual
@@ -159,10 +139,12 @@ def _add_contacts(scenario: Scenario, contacts: list[AddedContact]) -> Scenario:
         templates = overlay_contacts(planned, replace(actual, acquisition_time=None))
         added_actual = subtract_contacts(_tabulate_added_time(templates, contacts), planned)
         actual = overlay_contacts(actual, added_actual)
+    plan = replace(scenario.plan, contacts=overlay_contacts(planned, added))
     return replace(
         scenario,
-        plan=replace(scenario.plan, contacts=overlay_contacts(planned, added)),
+        plan=plan,
         actual=actual,
+        faults=cover_added_time(scenario.faults, scenario.plan, plan, 0 * plan.link_source),
         revisions=[
             structs.replace(item, contacts=add_missing_time(item.contacts))
             for item in scenario.revisions
@@ -187,52 +169,123 @@ def _scale_rates(scenario: Scenario, rate_factors: dict[int, float]) -> Scenario
             faults.append(fault)
         else:
             faults += (
-                structs.replace(fault, links=[link], rate=int(scale_rates(fault.rate, link)))
+                structs.replace(fault, links=[link], rate=rate, table=None)
                 for link in fault.links
+                for rate in [int(scale_rates(fault.rate, link))]
             )
     scenario = change_schedule(scenario, partial(change_tables, change=scale_table))
     return replace(scenario, faults=faults)
 
 
-def change_scenario(scenario: Scenario, change: Change) -> Scenario:
-    """Apply all of `change` except the assignments that `change_settings` applies."""
-    scenario = relax_scenario(scenario, change.relaxations)
-    if change.edits_base:
-        scenario = edit_unchanged_scenario(scenario, partial(_edit_base, change=change))
-    return scenario if change.time is None else branch_scenario(scenario, change)
+def _convert_added_time(plan: Plan, contacts: list[AddedContact]) -> tuple[NewContact, ...]:
+    """Return the unplanned time of `contacts`, with the values of their templates in `plan`."""
+    scheduled = plan.get_scheduled_plan().contacts
+    table = subtract_contacts(_tabulate_added_time(scheduled, contacts), scheduled)
+    columns = [item[table.link] for item in (plan.link_source, plan.link_destination)]
+    columns += [plan.link_type[table.link], table.start, table.end, table.rate, table.delay]
+    values = table.loss.tolist(), table.get_acquisition_times(UNSTATED).tolist()
+    return tuple(map(NewContact, *(column.tolist() for column in columns), *values))
 
 
-def _edit_base(scenario: Scenario, change: Change) -> Scenario:
-    if change.rate_factors:
-        scenario = _scale_rates(scenario, dict(change.rate_factors))
-    if change.added_contacts:
-        contacts = [
-            AddedContact(link, *(time + scenario.start for time in times))
-            for link, *times in change.added_contacts
-        ]
-        scenario = change_schedule(scenario, partial(_add_contacts, contacts=contacts))
-    if change.new_contacts and change.time is None:
-        addition = Change("", time=0, new_contacts=change.new_contacts)
-        scenario = replace(branch_scenario(scenario, addition), branch=None)
+def _find_template_branch(scenario: Scenario, contact: AddedContact) -> Branch | None:
+    """Return the last branch that adds the template of `contact`."""
     plan = scenario.plan
-    flows = list(plan.flows)
-    for index, kept_count in change.kept_counts:
-        if index < len(flows):  # a further flow exists only in a branch
-            flows[index] = _thin_flow(plan, flows[index], kept_count)
-    deferred_rows = {item for item in change.deferred_rows if item[0] < len(flows)}
-    for index in {index for index, _ in deferred_rows}:
-        rows = range(flows[index].count_submissions(plan.end))
-        kept_rows = [row for row in rows if (index, row) not in deferred_rows]
-        flows[index] = _keep_rows(flows[index], kept_rows)
-    faults = scenario.faults
+    columns = plan.link_source, plan.link_destination, plan.link_type
+    link = tuple(column.item(contact.link) for column in columns)
+    branches = (
+        branch
+        for branch in reversed(scenario.list_branches())
+        for item in branch.change.new_contacts
+        if item[:3] == link and item.start <= contact.template_time < item.end
+    )
+    return next(branches, None)
+
+
+def find_adding_branch(scenario: Scenario, contact: AddedContact) -> Branch | None:
+    """Return the branch whose `add_contacts` gets `contact`, or None for the planned contacts.
+
+    The time of `scenario.branch` is the present, before which no node can know of a request.
+    """
+    branch = scenario.branch or _find_template_branch(scenario, contact)
+    return branch if branch and branch.time <= contact.start else None
+
+
+def _add_known_contacts(scenario: Scenario, contacts: tuple[NewContact, ...]) -> Scenario:
+    """Add `contacts` to the plan that the nodes of `scenario`, which has no branch, start with."""
+    if not contacts:
+        return scenario
+    return replace(branch_scenario(scenario, Change("", new_contacts=contacts)), branch=None)
+
+
+def _add_requested_time(scenario: Scenario, contacts: Iterable[AddedContact]) -> Scenario:
+    by_time = defaultdict[int | None, list[AddedContact]](list)  # of the branch that gets them
+    own_contacts = []  # both they and their templates are in the planned contacts' file
+    for contact in contacts:
+        if branch := find_adding_branch(scenario, contact):
+            by_time[branch.time].append(contact)
+        elif _find_template_branch(scenario, contact):
+            by_time[None].append(contact)
+        else:
+            link, *times = contact
+            own_contacts.append(AddedContact(link, *(time + scenario.start for time in times)))
+    added = {time: _convert_added_time(scenario.plan, items) for time, items in by_time.items()}
+
+    def edit_base(base: Scenario) -> Scenario:
+        if own_contacts:
+            base = change_schedule(base, partial(_add_contacts, contacts=own_contacts))
+        return _add_known_contacts(base, added.get(None, ()))
+
+    def edit_change(branch: Branch) -> Change:
+        addition = Change(branch.change.description, new_contacts=added.get(branch.time, ()))
+        return branch.change.append_change(addition)
+
+    return edit_unchanged_scenario(scenario, edit_base, edit_change)
+
+
+def _edit_settings(branch: Branch, edits: Iterable[SettingEdit]) -> Change:
+    values = {edit.key: edit.value for edit in edits if edit.time == branch.time}
+    kept = (item for item in branch.change.assignments if split_assignment(item)[0] not in values)
+    assigned = (f"{key}={value}" for key, value in values.items() if value)
+    return structs.replace(branch.change, assignments=(*kept, *assigned))
+
+
+def _add_stresses(scenario: Scenario, change: Change) -> Scenario:
+    plan, faults = scenario.plan, []
     if change.lost_pass:
         links, time = change.lost_pass
-        table = FaultTable("lost", at=time)
         passes = find_passes(plan.get_scheduled_plan().contacts)
-        faults = faults + build_pass_faults(table, list(links), plan, passes)
-    return replace(
-        scenario,
-        plan=scale_traffic(replace(plan, flows=flows), change.load),
-        faults=faults,
-        crashes=[*scenario.crashes, *filter(None, [change.crash])],
-    )
+        faults = build_pass_faults(FaultTable("lost", at=time), list(links), plan, passes)
+
+    def edit_base(base: Scenario) -> Scenario:
+        return replace(
+            base,
+            plan=scale_traffic(base.plan, change.load),
+            faults=base.faults + faults,
+            crashes=[*base.crashes, *filter(None, [change.crash])],
+        )
+
+    return edit_unchanged_scenario(scenario, edit_base)
+
+
+def change_scenario(scenario: Scenario, change: Change) -> Scenario:
+    """Apply all of `change` except the assignments that `change_settings` applies.
+
+    It follows the scenario's own changes: its indexes and times refer to the plan that they left.
+    """
+    scenario = relax_scenario(scenario, change.relaxations)
+    if change.rate_factors:
+        scale = partial(_scale_rates, rate_factors=dict(change.rate_factors))
+        scenario = edit_unchanged_scenario(scenario, scale)
+    if change.added_contacts:
+        scenario = _add_requested_time(scenario, change.added_contacts)
+    if change.new_contacts and change.time is None:
+        add = partial(_add_known_contacts, contacts=change.new_contacts)
+        scenario = edit_unchanged_scenario(scenario, add)
+    if change.setting_edits:
+        edit_change = partial(_edit_settings, edits=change.setting_edits)
+        scenario = edit_unchanged_scenario(scenario, lambda base: base, edit_change)
+    if change.kept_counts or change.deferred_rows:
+        scenario = remove_submissions(scenario, change)
+    if change.lost_pass or change.crash or change.load != 1:
+        scenario = _add_stresses(scenario, change)
+    return scenario if change.time is None else branch_scenario(scenario, change)

@@ -8,10 +8,12 @@ from msgspec import Meta
 from lighttime.plan.constants import DAY, NEVER
 from lighttime.plan.model import UNSTATED, ContactTable, Schedule
 from lighttime.plan.settings import PositiveDuration
+from lighttime.scenario.formats.options import NO_OPTIONS, PlanOptions
 from lighttime.scenario.run_config import Crash, PlanRevision
+from lighttime.scenario.schema import MAX_SEED as MAX_SEED
+from lighttime.scenario.schema import FaultTable
+from lighttime.scenario.schema import Probability as Probability
 
-Probability = Annotated[float, Meta(ge=0, le=1, extra={"unit": "probability"})]
-MAX_SEED = (1 << 63) - 1
 MAX_RATE_FACTOR: Final = 100
 MAX_RATE_SPREAD: Final = 0.9
 DAMAGE_KINDS: Final = ("lost", "late", "cut_short", "interrupted")
@@ -20,7 +22,7 @@ RateSpread = Annotated[float, Meta(ge=0, le=MAX_RATE_SPREAD, extra={"unit": "pro
 OutageDuration = Annotated[int, Meta(gt=0, le=3653 * DAY, extra={"unit": "duration"})]
 
 
-class LinkFault(msgspec.Struct, frozen=True):
+class LinkFault(msgspec.Struct, frozen=True, eq=False):
     """A scripted change to `links` during `start:end`: an outage, or replaced values."""
 
     links: list[int]
@@ -33,6 +35,16 @@ class LinkFault(msgspec.Struct, frozen=True):
     loss: float | None = None
     burst: int | None = None
     includes_acquisition: bool = False  # `end` is already that of the acquisition after the outage
+    # Its source, in the times of the scenario's files, which also covers contacts added later.
+    table: FaultTable | None = None
+
+    def __eq__(self, other: object) -> bool:
+        """Compare the effects, without `table`."""
+        astuple = msgspec.structs.astuple
+        return isinstance(other, LinkFault) and astuple(self)[:-1] == astuple(other)[:-1]
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
 
 
 class CrashModel(msgspec.Struct, frozen=True):
@@ -133,3 +145,5 @@ class ContactInputs(msgspec.Struct, frozen=True, eq=False):
     uncut: UncutContacts | None
     time_reference: tuple[int, ...] = ()
     candidate_contacts: tuple[NewContact, ...] = ()
+    plan_options: PlanOptions = NO_OPTIONS
+    first_day: int | None = None

@@ -1,5 +1,8 @@
 """Conversion of `[[faults]]` tables to link faults and crashes."""
 
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import groupby
 from typing import Final
 
 import msgspec
@@ -7,10 +10,15 @@ import numpy as np
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.errors import InputError
-from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.units import format_duration
-from lighttime.scenario.intervals import find_passes, select_rows
-from lighttime.scenario.link_patterns import LinkMatcher
+from lighttime.scenario.intervals import (
+    clip_to_windows,
+    find_passes,
+    select_rows,
+    subtract_contacts,
+)
+from lighttime.scenario.link_patterns import LinkMatcher, list_patterns
 from lighttime.scenario.link_types import compute_ltp_rate
 from lighttime.scenario.model import LinkFault
 from lighttime.scenario.nodes import NodeResolver
@@ -20,6 +28,7 @@ from lighttime.scenario.schema import Entry, FaultTable
 from lighttime.scenario.tracks import find_tracks
 
 CHANGE_KEYS: Final = ("rate", "delay", "loss", "burst")
+_PERIOD_KINDS: Final = ("outage", "change")  # the other faults of links name a pass
 _OUTAGE_KEYS: Final = {"link_type", "announced"}
 # The required and the optional keys of each kind.
 _KEYS: Final[dict[str, tuple[set[str], set[str]]]] = {
@@ -48,11 +57,12 @@ def _check_keys(table: FaultTable) -> None:
         raise InputError(*(f"a fault of kind {table.kind!r} {problem}" for problem in problems))
 
 
-def find_links(pattern: str, link_type: str | None, plan: Plan) -> list[int]:
+def find_links(pattern: list[str] | str, link_type: str | None, plan: Plan) -> list[int]:
     """Return the links that match "A->B" or "A<->B", where either name may contain "*"."""
+    masks = [*map(LinkMatcher(plan).match_hops, list_patterns(pattern))]
     links = [
         link
-        for link in np.flatnonzero(LinkMatcher(plan).match_hops(pattern)).tolist()
+        for link in np.flatnonzero(np.any(masks, axis=0)).tolist()
         if link_type in (None, plan.link_types[plan.link_type[link]])
     ]
     if not links:
@@ -112,22 +122,32 @@ def build_fault(
         if (table.at or 0) >= plan.end:
             raise InputError(f"the plan has ended by then, at {format_duration(plan.end)}")
         return Crash(node, table.at or 0, table.duration or 0)
+    faults = build_link_faults(table, plan, passes)
+    if table.kind in _PERIOD_KINDS and not any(
+        list_affected_links(fault, contacts) for fault in faults
+    ):
+        start, end = format_duration(table.start or 0), "on"
+        if table.end:
+            end = f"to {format_duration(table.end)}"
+        raise InputError(f"link {table.link!r} has no planned contact from {start} {end}")
+    return faults
+
+
+def build_link_faults(table: FaultTable, plan: Plan, passes: ContactTable) -> list[LinkFault]:
+    """Return the effect of the valid `table`, which is no crash. Each fault refers to `table`."""
     links = find_links(table.link or "", table.link_type, plan)
-    if table.kind not in ("outage", "change"):
-        return build_pass_faults(table, links, plan, passes)
+    if table.kind not in _PERIOD_KINDS:
+        faults = build_pass_faults(table, links, plan, passes)
+        return [msgspec.structs.replace(fault, table=table) for fault in faults]
     fault = LinkFault(
         links,
         table.start or 0,
         table.end or NEVER,
         outage=table.kind == "outage",
         announced=bool(table.announced),
+        table=table,
         **{key: getattr(table, key) for key in CHANGE_KEYS},
     )
-    if not list_affected_links(fault, contacts):
-        end = f"to {format_duration(table.end)}" if table.end else "on"
-        raise InputError(
-            f"link {table.link!r} has no planned contact from {format_duration(fault.start)} {end}"
-        )
     if fault.rate is None or not plan.type_properties:
         return [fault]
     return [
@@ -138,6 +158,64 @@ def build_fault(
         )
         for link_type in np.unique(plan.link_type[links]).tolist()
     ]
+
+
+def group_faults(faults: list[LinkFault]) -> Iterator[tuple[FaultTable | None, list[LinkFault]]]:
+    """Yield each sequence of `faults` that have one table, with that table."""
+    return ((table, [*group]) for table, group in groupby(faults, lambda fault: fault.table))
+
+
+def cover_added_links(faults: list[LinkFault], plan: Plan, links: set[int]) -> list[LinkFault]:
+    """Return `faults` with their effects on `links`, which are new in `plan`."""
+    result = []
+    for table, group in group_faults(faults):
+        result += group
+        if table and table.kind in _PERIOD_KINDS:
+            result += [
+                msgspec.structs.replace(fault, links=added_links)
+                for fault in build_link_faults(table, plan, plan.contacts)
+                if (added_links := sorted(links.intersection(fault.links)))
+            ]
+    return result
+
+
+def cover_added_time(
+    faults: list[LinkFault], old: Plan, new: Plan, link_times: IntArray
+) -> list[LinkFault]:
+    """Return `faults` as they damage the passes that are longer or new in the plan `new`.
+
+    Both plans are as scheduled. An outage that starts before its link's `link_times` remains.
+    """
+    if not any(fault.table and fault.table.kind not in _PERIOD_KINDS for fault in faults):
+        return faults
+    old_passes, passes = find_passes(old.contacts), find_passes(new.contacts)
+    added = subtract_contacts(new.contacts, old.contacts)
+    rows = clip_to_windows(added, passes.offsets, passes.start, passes.end)[1]
+    # A pass is also damaged with another of its track, which may be longer and a delay away.
+    margins = 2 * passes.delay[rows] + (passes.end - passes.start).max(initial=0)
+    starts, ends = passes.start[rows] - margins, passes.end[rows] + margins
+
+    def list_outages(table: FaultTable, plan: Plan, plan_passes: ContactTable) -> list[LinkFault]:
+        with suppress(InputError):  # a change has cancelled its pass
+            return build_link_faults(table, plan, plan_passes)
+        return []
+
+    result = []
+    for table, group in group_faults(faults):
+        if table and table.at is not None and ((starts <= table.at) & (table.at <= ends)).any():
+            before, after = list_outages(table, old, old_passes), list_outages(table, new, passes)
+            links = {fault.links[0] for fault in after if fault not in before}
+            group = [
+                fault
+                for fault in group
+                if fault.links[0] not in links or fault.start < link_times[fault.links[0]]
+            ]
+            for fault in after:
+                start = max(fault.start, link_times.item(fault.links[0]))
+                if fault.links[0] in links and start < fault.end:
+                    group.append(msgspec.structs.replace(fault, start=start))
+        result += group
+    return result
 
 
 def build_faults(

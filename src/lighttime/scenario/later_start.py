@@ -51,17 +51,13 @@ def _shift_flow(flow: Flow, start: int) -> Flow:
     )
 
 
-def _shift_faults(faults: list[LinkFault], start: int, contacts: ContactTable) -> list[LinkFault]:
-    contact_counts = np.diff(contacts.offsets)
+def _shift_faults(faults: list[LinkFault], start: int) -> list[LinkFault]:
     return [
         structs.replace(
-            fault,
-            links=links,
-            start=_shift_time(fault.start, start),
-            end=_shift_time(fault.end, start),
+            fault, start=_shift_time(fault.start, start), end=_shift_time(fault.end, start)
         )
         for fault in faults
-        if fault.end > start and (links := [link for link in fault.links if contact_counts[link]])
+        if fault.end > start
     ]
 
 
@@ -109,7 +105,7 @@ def shift_scenario(scenario: Scenario, start: int) -> Scenario:
         scenario,
         plan=set_wired_links(plan, find_wired_links(scenario.plan)),
         actual=scenario.actual and _shift_contacts(scenario.actual, start),
-        faults=_shift_faults(scenario.faults, start, plan.contacts),
+        faults=_shift_faults(scenario.faults, start),
         crashes=_shift_crashes(scenario.crashes, start),
         revisions=_shift_revisions(scenario.revisions, start),
         uncut=uncut,
@@ -133,7 +129,7 @@ def restore_start(scenario: Scenario) -> Scenario:
         scenario,
         plan=plan,
         actual=scenario.actual and _shift_contacts(scenario.actual, -start),
-        faults=_shift_faults(scenario.faults, -start, plan.contacts),
+        faults=_shift_faults(scenario.faults, -start),
         crashes=_shift_crashes(scenario.crashes, -start),
         revisions=uncut.revisions if scenario.revisions else [],
         uncut=None,

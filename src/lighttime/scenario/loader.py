@@ -50,7 +50,7 @@ from lighttime.scenario.error_model_checks import check_error_model, read_error_
 from lighttime.scenario.faults import build_faults
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.json_file import parse_json_array
-from lighttime.scenario.formats.options import PlanOptions
+from lighttime.scenario.formats.options import PlanOptions, parse_column_mapping
 from lighttime.scenario.formats.reader import read_contacts
 from lighttime.scenario.formats.submission_file import read_backlog_table, read_submission_table
 from lighttime.scenario.later_start import shift_scenario
@@ -410,14 +410,36 @@ class _ScenarioLoader:
         except InputError as error:
             self.document.report_problem((*key_path, "at"), f"at: {error}")
             return scenario
-        reader = ChangeReader(self.document, self.directory, scenario, time)
-        change = reader.read_change(table, key_path, "")
+        steps: list[tuple[schema.ChangeTable | None, KeyPath]] = [(table, key_path)]
+        for index, step_item in enumerate(table.steps):
+            path = (*key_path, "steps", index)
+            steps.append((self.document.convert_struct(step_item, schema.ChangeTable, path), path))
+        for step, path in steps:
+            reader = ChangeReader(self.document, self.directory, scenario, time)
+            change = reader.read_change(step or schema.ChangeTable(), path, "")
+            if self.problems:
+                break
+            scenario = apply_option(scenario, change, table.past_seed)
+        return self._apply_request_keys(scenario, table, key_path)
+
+    def _apply_request_keys(
+        self, scenario: Scenario, table: schema.BranchTable, key_path: KeyPath
+    ) -> Scenario:
         reference = self._read_time_reference(
             table.request_time_reference, (*key_path, "request_time_reference"), scenario.plan.nodes
         )
         if reference is not None:
             scenario = replace(scenario, time_reference=tuple(reference.nonzero()[0].tolist()))
-        return scenario if self.problems else apply_option(scenario, change, table.past_seed)
+        if (files := table.request_files) is None:
+            return scenario
+        try:
+            layout = parse_column_mapping(files.columns), files.two_way, files.reverse_rate
+        except InputError:
+            message = f"columns: expected a list of 'COLUMN=TITLE', got {files.columns}"
+            self.document.report_problem((*key_path, "request_files", "columns"), message)
+            return scenario
+        options = PlanOptions(None, files.rate, files.delay, (), *layout, is_main_plan=False)
+        return replace(scenario, plan_options=options, first_day=files.first_day)
 
     def load_files(self) -> Scenario:
         files = self.table.files
@@ -473,8 +495,7 @@ class _ScenarioLoader:
         self.warnings += check_error_model(model_document, error_model, plan)
         settings = self._read_settings(plan)
         actual_table = self._build_actual(actual, plan, revisions, start) if actual else None
-        # msgspec cannot encode the surrogates that stand for a path's undecodable bytes.
-        directory_name = os.fsencode(self.directory.resolve().name).decode(errors="replace")
+        directory_name = Path(resolve_source_path(self.directory)).name
         reference = planned.time_reference
         scenario = Scenario(
             name=self.table.name or directory_name,
@@ -514,9 +535,15 @@ def load_document(document: Document, directory: Path) -> Scenario:
     return scenario
 
 
+def resolve_source_path(path: Path | str) -> str:
+    """msgspec cannot encode the surrogates that stand for a path's undecodable bytes."""
+    return os.fsencode(Path(path).resolve()).decode(errors="replace")
+
+
 def load_scenario(path: Path | str) -> Scenario:
     """Load a `scenario.toml`, a directory that holds one, or a CCSDS scenario directory.
 
     Raises one `InputError` that lists every problem with its file and line.
     """
-    return load_document(*_open_document(Path(path)))
+    scenario = load_document(*_open_document(Path(path)))
+    return replace(scenario, source_path=resolve_source_path(path))

@@ -10,7 +10,6 @@ from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.document import Document, KeyPath, StructT
 from lighttime.plan.model import LinkType
 from lighttime.plan.settings import Duration, PositiveCount, PositiveDuration, Size
-from lighttime.scenario.conditions import MAX_SEED, Probability
 from lighttime.scenario.formats.times import MAX_PLAN_TIME
 
 SCENARIO_FILE_NAME: Final = "scenario.toml"
@@ -20,7 +19,9 @@ CANDIDATES_FILE_NAME: Final = "candidate_passes.csv"
 ADDED_CONTACTS_FILE_NAME: Final = "added_contacts.csv"
 MAX_RATE: Final = 10**12
 MAX_IPN_NUMBER: Final = (1 << 63) - 1
+MAX_SEED: Final = (1 << 63) - 1
 
+Probability = Annotated[float, Meta(ge=0, le=1, extra={"unit": "probability"})]
 PlanTime = Annotated[int, Meta(ge=0, le=MAX_PLAN_TIME, extra={"unit": "duration"})]
 Rate = Annotated[int, Meta(gt=0, le=MAX_RATE, extra={"unit": "rate"})]
 NodeReference = str | int
@@ -92,7 +93,7 @@ class PolicyTable(msgspec.Struct):
 class FaultTable(msgspec.Struct):
     kind: Literal["crash", "outage", "lost", "late", "cut_short", "interrupted", "change"]
     node: NodeReference | None = None
-    link: str | None = None
+    link: list[str] | str | None = None
     link_type: str | None = None
     at: PlanTime | None = None
     start: PlanTime | None = None
@@ -133,10 +134,23 @@ class ChangeTable(msgspec.Struct, kw_only=True):
     products: list[Any] = []
 
 
+class RequestFilesTable(msgspec.Struct):
+    """The keys of `FilesTable` with which a further command reads its plan files."""
+
+    rate: Rate | None = None
+    delay: PlanTime | None = None
+    columns: list[str] = []  # "COLUMN=TITLE"
+    two_way: bool = False
+    reverse_rate: Rate | None = None
+    first_day: int | None = None
+
+
 class BranchTable(ChangeTable):
     at: PlanTime
     past_seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] | None = None
     request_time_reference: list[NodeReference] = []
+    request_files: RequestFilesTable | None = None
+    steps: list[Any] = []  # of `ChangeTable`: further changes at the same time, in their order
 
 
 class ErrorModelFile(msgspec.Struct):

@@ -19,7 +19,7 @@ from lighttime.plan.csv_text import escape_formula
 from lighttime.plan.document import UNITS, get_field_schemas, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import stage_output
-from lighttime.plan.model import UNSTATED, Endpoint, Flow, Plan, Policy
+from lighttime.plan.model import UNSTATED, ContactTable, Endpoint, Flow, Plan, Policy
 from lighttime.plan.overrides import WILDCARD
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import list_hop_names
@@ -27,16 +27,16 @@ from lighttime.plan.toml_file import format_toml
 from lighttime.plan.units import format_duration
 from lighttime.scenario import schema
 from lighttime.scenario.backlog_table import tabulate_backlog
-from lighttime.scenario.branches import get_past_scenario
-from lighttime.scenario.change_files import shift_table
+from lighttime.scenario.branches import get_past_scenario, shift_table
 from lighttime.scenario.change_types import NewContact
 from lighttime.scenario.contact_list import ContactList, list_table_contacts
-from lighttime.scenario.faults import CHANGE_KEYS, list_affected_links
+from lighttime.scenario.faults import CHANGE_KEYS, build_fault, group_faults, list_affected_links
 from lighttime.scenario.formats.csv_plan import format_csv
 from lighttime.scenario.formats.times import format_decimal, format_timestamp, shift_times
+from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.later_start import restore_start
 from lighttime.scenario.link_types import compute_channel_rate, restore_channel_rates
-from lighttime.scenario.model import Scenario
+from lighttime.scenario.model import LinkFault, Scenario
 from lighttime.scenario.nodes import format_endpoint_uri, format_ipn_uri
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import PlanRevision
@@ -81,24 +81,62 @@ def _build_policy_table(plan: Plan, policy: Policy) -> schema.PolicyTable:
     )
 
 
-def _build_fault_tables(scenario: Scenario) -> list[schema.FaultTable]:
-    plan = scenario.plan
-    hop_names = list_hop_names(plan)
-    contacts = merge_revisions(plan, scenario.revisions).contacts
-    link_faults = [
+def _list_link_tables(
+    plan: Plan, hop_names: list[str], fault: LinkFault, contacts: ContactTable
+) -> list[schema.FaultTable]:
+    """Return tables that name the links of `fault`. The loader needs a contact in each table."""
+    affected_links = list_affected_links(fault, contacts)
+    links = [link for link in fault.links if contacts.offsets[link] < contacts.offsets[link + 1]]
+    groups = [[link] for link in affected_links]
+    if groups and len(groups) < len(links):  # the other links can get added contacts
+        groups = [links]
+    return [
         schema.FaultTable(
             kind="outage" if fault.outage else "change",
-            link=hop_names[link],
-            link_type=plan.link_types[plan.link_type[link]],
+            link=names[0] if len(names) == 1 else names,
+            link_type=plan.link_types[types[0]] if len(types) == 1 else None,
             start=fault.start,
             end=None if fault.end == NEVER else fault.end,
             announced=fault.announced or None,
-            rate=fault.rate and compute_channel_rate(plan, plan.link_type.item(link), fault.rate),
+            rate=fault.rate and compute_channel_rate(plan, types[0], fault.rate),
             **{key: getattr(fault, key) for key in CHANGE_KEYS if key != "rate"},
         )
-        for fault in scenario.faults
-        for link in list_affected_links(fault, contacts)
+        for group in groups
+        for names in [[*dict.fromkeys(hop_names[link] for link in group)]]
+        for types in [np.unique(plan.link_type[group]).tolist()]
     ]
+
+
+def _build_fault_tables(scenario: Scenario, start: int) -> list[schema.FaultTable]:
+    """A fault keeps its own table, and thus its pattern, if that has the same effect as before."""
+    plan, hop_names = scenario.plan, list_hop_names(scenario.plan)
+    passes, contacts = (
+        find_passes(plan.contacts),
+        merge_revisions(plan, scenario.revisions).contacts,
+    )
+
+    def list_effects(faults: list[LinkFault]) -> set[tuple[int, int, int, int | None]]:
+        return {
+            (link, max(start, fault.start), fault.end, fault.rate)
+            for fault in faults
+            for link in fault.links
+            if fault.end > start
+        }
+
+    def has_same_effect(table: schema.FaultTable, faults: list[LinkFault]) -> bool:
+        try:
+            effect = build_fault(table, plan, passes, contacts)
+        except InputError:
+            return False
+        return isinstance(effect, list) and list_effects(effect) == list_effects(faults)
+
+    link_faults = []
+    for table, faults in group_faults(scenario.faults):
+        if table and has_same_effect(table, faults):
+            link_faults.append(table)
+        else:
+            for fault in faults:
+                link_faults += _list_link_tables(plan, hop_names, fault, contacts)
     return link_faults + [
         schema.FaultTable(
             "crash", plan.nodes[crash.node].name, at=crash.time, duration=crash.downtime
@@ -193,28 +231,44 @@ def _format_new_contacts(scenario: Scenario, rows: tuple[NewContact, ...]) -> st
     return _format_contacts(plan, shift_times(contacts, scenario.start))
 
 
+def _build_request_files(scenario: Scenario) -> schema.RequestFilesTable:
+    options = scenario.plan_options
+    columns = [f"{name}={title}" for name, title in options.columns]
+    layout = columns, options.two_way, options.reverse_rate
+    return schema.RequestFilesTable(options.rate, options.delay, *layout, scenario.first_day)
+
+
 def _format_branches(scenario: Scenario) -> tuple[list[schema.BranchTable], dict[str, str]]:
     """Return a table for each branch of `scenario`, and the text of the files that they name."""
     start, tables, files = scenario.start, [], {}
     for number, branch in enumerate(scenario.list_branches(), 1):
-        change, name = branch.change, None
-        if change.new_contacts:
-            prefix = "" if branch is scenario.branch else f"change{number}_"
-            name = prefix + schema.ADDED_CONTACTS_FILE_NAME
-            files[name] = _format_new_contacts(scenario, change.new_contacts)
+        change, steps = branch.change, list[schema.ChangeTable]()
+        for step_number, step in enumerate(change.list_steps(), 1):
+            name = None
+            if step.new_contacts:
+                prefix = "" if branch is scenario.branch else f"change{number}_"
+                name = (
+                    prefix + f"step{step_number}_" * bool(steps) + schema.ADDED_CONTACTS_FILE_NAME
+                )
+                files[name] = _format_new_contacts(scenario, step.new_contacts)
+            cancel = [shift_table(item, start) for item in step.cancellations]
+            faults = [shift_table(item, start) for item in step.faults]
+            steps.append(schema.ChangeTable(add_contacts=name, cancel=cancel, faults=faults))
         table = schema.BranchTable(
             at=branch.time + start,
             past_seed=None if branch.keeps_seed else branch.past_seed,
-            add_contacts=name,
+            add_contacts=steps[0].add_contacts,
             settings=list(change.assignments),
-            cancel=[shift_table(item, start) for item in change.cancellations],
-            faults=[shift_table(item, start) for item in change.faults],
+            cancel=steps[0].cancel,
+            faults=steps[0].faults,
             products=list(change.products),
+            steps=steps[1:],
         )
         tables.append(table)
-    if tables:  # the reference would apply to the files of the later tables
+    if tables:  # these keys would apply to the files of the later tables
         nodes = scenario.plan.nodes
         tables[-1].request_time_reference = [nodes[node].name for node in scenario.time_reference]
+        tables[-1].request_files = _build_request_files(scenario)
     return tables, files
 
 
@@ -291,7 +345,7 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         link_types={key: item for key, item in plan.type_properties.items() if key in type_names},
         error_model=scenario.error_model,
         settings=_select_written_settings(scenario),
-        faults=_build_fault_tables(scenario),
+        faults=_build_fault_tables(scenario, start),
         plan_updates=updates,
         changes=change_tables,
         branch=branch_table,

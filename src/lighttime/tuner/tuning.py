@@ -11,7 +11,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import parse_duration
-from lighttime.replay.log import lock_output_directory
+from lighttime.replay.log import check_scenario_path, lock_output_directory
 from lighttime.replay.runner import Observer, open_runner
 from lighttime.replay.samples import SampleModel
 from lighttime.replay.worker import Trial
@@ -28,6 +28,7 @@ from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
 from lighttime.tuner.output.directory import OUTPUT_NAMES, write_outputs
 from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.diagnosis import check_stated_remedies
+from lighttime.tuner.remedies.later_settings import describe_overrides
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import forecast_limits
@@ -104,6 +105,7 @@ def tune_scenario(
     directory = Path(output_directory)
     deadline = start_time + REPLAY_SHARE * options.budget_seconds
     scenario = prepare_scenario(scenario, options.duration, "tune")
+    check_scenario_path(scenario, directory, OUTPUT_NAMES)
     base = scenario.settings
     settings = options.settings or base
     if not isinstance(settings, Settings):
@@ -117,6 +119,7 @@ def tune_scenario(
     fixed_keys = FixedKeys(scenario.plan, patterns)
     model, findings = _build_model(scenario, options, observer)
     result = TuningResult(scenario.settings, scenario.settings, findings)
+    result.notes += describe_overrides(scenario)
     with lock_output_directory(directory, "tune", OUTPUT_NAMES):
         _derive_from_plan(model, options, result)
         if not options.is_plan_only:

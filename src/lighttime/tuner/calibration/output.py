@@ -20,7 +20,7 @@ from lighttime.analysis.report.page_files import REPORT_NAME
 from lighttime.plan.csv_text import FORMULA_START
 from lighttime.plan.errors import InputError
 from lighttime.plan.toml_file import format_toml
-from lighttime.replay.log import archive_outputs
+from lighttime.replay.log import archive_outputs, check_scenario_path
 from lighttime.scenario.schema import ErrorModelFile
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.calibration import text
@@ -153,6 +153,7 @@ def write_outputs(result: CalibrationResult, directory: Path) -> None:
     existing = [directory / name for name in _OUTPUT_NAMES if (directory / name).exists()]
     if existing and not (directory / SUMMARY_NAME).exists():
         raise InputError(f"{existing[0]}: exists and was not written by lighttime calibrate")
+    check_scenario_path(result.scenario, directory, _OUTPUT_NAMES)
     model_text = _format_model(result)
     labels = pl.col("link", "link_type").str.replace(f"^{FORMULA_START}", "'${0}")
     warnings = "".join(f"warning: {warning}\n" for warning in result.summary.warnings)

@@ -9,7 +9,7 @@ from typing import Final
 from msgspec import structs
 
 from lighttime.plan.errors import InputError
-from lighttime.replay.log import lock_output_directory
+from lighttime.replay.log import check_scenario_path, lock_output_directory
 from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
 from lighttime.replay.samples import SampleModel
 from lighttime.scenario.branch_input import parse_branch_time
@@ -169,6 +169,7 @@ def plan_passes(
     is_random = has_random_replays(scenario, [inventory.build_change(tracks)])
     workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor
     directory = Path(output_directory)
+    check_scenario_path(scenario, directory, OUTPUT_NAMES)
     with lock_output_directory(directory, "passes", (SUMMARY_NAME, *OUTPUT_NAMES)):
         with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
             trials = PassTrials(runner, inventory)

@@ -24,8 +24,10 @@ from lighttime.scenario.resolve import resolve_plan
 from lighttime.solvers.capacity import CapacityBound, compute_submission_bound, describe_bottleneck
 from lighttime.solvers.path_bound import compute_path_bound
 from lighttime.tuner.remedies.contingencies import SingleLosses
+from lighttime.tuner.remedies.later_settings import find_setting_edits
 from lighttime.tuner.remedies.plan_changes import (
     LIFETIME_GROUP,
+    STEP_COUNT,
     Series,
     describe_links,
     find_binding_resources,
@@ -236,6 +238,9 @@ def diagnose_misses(
             for steps in list_limit_series(plan, outcomes, proof)
             if fixed_keys.filter_changes(steps[-1:])
         ]
+        diagnosed = {item: failures[item] for item in samples}
+        if edit := find_setting_edits(runner, settings, diagnosed, fixed_keys):
+            limit_series.insert(0, [edit] * STEP_COUNT)
         pass_series = list_pass_series(model.scenario, plan, outcomes, proof)
         return limit_series + pass_series + list_deferral_series(model.scenario, plan, outcomes)
 

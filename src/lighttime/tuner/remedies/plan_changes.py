@@ -166,7 +166,7 @@ def list_pass_series(
 
 
 def list_deferral_series(scenario: Scenario, plan: Plan, outcomes: list[Outcome]) -> list[Series]:
-    if not (indexes := list_deferrable_flows(plan, outcomes)):
+    if not (indexes := list_deferrable_flows(scenario, plan, outcomes)):
         return []
     steps = (list(list_deferrals(scenario, plan, indexes, share)) for share in DEFERRED_SHARES)
     return [[join_parts(DEFERRAL_GROUP, parts) for parts in steps]]

@@ -18,6 +18,7 @@ from lighttime.scenario.intervals import overlay_contacts
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.writer import is_written_flow
+from lighttime.tuner.remedies.later_settings import list_setting_edits, remove_overrides
 from lighttime.tuner.remedies.plan_changes import list_limit_series, list_pass_series
 from lighttime.tuner.remedies.reduction import Reduction, reduce_remedy
 from lighttime.tuner.search.combinations import Combination, Experiment, select_first_per_group
@@ -41,18 +42,21 @@ def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> Candidate
     """Return what `tune` would try for a run with `outcome`, in three sizes of each remedy."""
     plan, settings = run_config.plan, run_config.settings
     measured = replace(plan, contacts=overlay_contacts(plan.contacts, run_config.actual))
-    hops = HopClasses(measured, settings)
+    hops, scenario = HopClasses(measured, settings), rebuild_scenario(run_config)
 
     def select_effective(changes: Iterable[Change]) -> list[Change]:
-        unique = dict.fromkeys(changes)
-        return [item for item in unique if change_settings(settings, [item]) != settings]
+        return [
+            remove_overrides(scenario, item)
+            for item in dict.fromkeys(changes)
+            if change_settings(settings, [item]) != settings
+        ]
 
     corrections = select_effective(list_corrections(hops, settings, settings))
+    corrections += dict.fromkeys(list_setting_edits(scenario, measured, settings, [outcome]))
     if outcome.is_on_time:
         return Candidates(corrections)
     limit_series, pass_series = list_limit_series(plan, [outcome], None), []
     if run_config.contact_inputs:  # otherwise the faults outside the run's passes are unknown
-        scenario = rebuild_scenario(run_config)
         pass_series = list_pass_series(scenario, plan, [outcome], None, keeps_draws=True)
     return Candidates(
         corrections,

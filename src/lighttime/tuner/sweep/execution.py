@@ -12,7 +12,7 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import describe_unused_patterns, load_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.replay.bracket import Bracket
-from lighttime.replay.log import lock_output_directory
+from lighttime.replay.log import check_scenario_path, lock_output_directory
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.runner import Observer, TrialRunner, open_runner
 from lighttime.replay.samples import Sample, SampleModel
@@ -177,6 +177,7 @@ def sweep_scenario(
     actual = resolve_contacts(scenario, scenario.seed)[1]
     uses_seed = is_seed_dependent(scenario.error_model, actual, variants.values())
     workers = options.job_count, bind_hosts(options.hosts_path), options.executor
+    check_scenario_path(scenario, directory, OUTPUT_NAMES)
     with lock_output_directory(directory, "sweep", OUTPUT_NAMES):
         with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
             grid = _Grid(scenario, runner, variants, samples)

@@ -18,7 +18,7 @@ from lighttime.cluster.manifest import RunError
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import format_count
-from lighttime.replay.log import lock_output_directory
+from lighttime.replay.log import check_scenario_path, lock_output_directory
 from lighttime.replay.paired import (
     Measures,
     compute_pair_level,
@@ -226,6 +226,7 @@ def compare_options(
     seeds = list_sample_seeds(scenario, parameters.seed_count)
     workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor
     directory = Path(output_directory)
+    check_scenario_path(scenario, directory, OUTPUT_NAMES)
     with lock_output_directory(directory, "whatif", OUTPUT_NAMES):
         with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
             trials = runner.replay_changes(

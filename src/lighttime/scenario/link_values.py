@@ -1,0 +1,95 @@
+"""The rates, delays and losses that actual contacts or measured runs state for planned time."""
+
+from dataclasses import replace
+from typing import Any, Final, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lighttime.plan.model import ContactTable
+from lighttime.scenario.intervals import (
+    clip_to_windows,
+    overlay_contacts,
+    select_rows,
+    subtract_contacts,
+)
+from lighttime.scenario.schema import MAX_RATE
+
+# The deviation of a row that is as planned: a ratio, an excess, and two replacing values.
+_NO_DEVIATIONS: Final = {"rate": 1.0, "delay": 0, "loss": -1.0, "burst": -1}
+_Columns = dict[str, NDArray[Any]]
+
+
+def _select_deviating_rows(deviations: _Columns) -> NDArray[np.bool_]:
+    return np.logical_or.reduce(  # type: ignore[no-any-return]
+        [deviations[name] != value for name, value in _NO_DEVIATIONS.items()]
+    )
+
+
+def _compute_deviations(
+    planned: ContactTable, stated: ContactTable
+) -> tuple[ContactTable, _Columns]:
+    """Return the planned time of `stated`, and the deviations of its rows from `planned`."""
+    parts, rows = clip_to_windows(stated, planned.offsets, planned.start, planned.end)
+    return parts, {
+        "rate": parts.rate / planned.rate[rows],
+        "delay": parts.delay - planned.delay[rows],
+        "loss": np.where(parts.loss != planned.loss[rows], parts.loss, -1),
+        "burst": np.where(parts.burst != planned.burst[rows], parts.burst, -1),
+    }
+
+
+def _compute_link_medians(table: ContactTable, deviations: _Columns) -> _Columns:
+    """Return the medians by link, weighted by the durations of the rows of `table`."""
+    durations = (table.end - table.start).astype(np.float64)
+    sums = np.append(0, durations.cumsum())[table.offsets]
+    links = np.flatnonzero(np.diff(table.offsets))
+    medians = {}
+    for name, column in deviations.items():
+        order = np.lexsort((column, table.link))
+        rows = durations[order].cumsum().searchsorted((sums[links] + sums[links + 1]) / 2)
+        rows = rows.clip(table.offsets[links], table.offsets[links + 1] - 1)
+        medians[name] = np.full(len(table.offsets) - 1, _NO_DEVIATIONS[name], column.dtype)
+        medians[name][links] = column[order[rows]]
+    return medians
+
+
+def _apply_deviations(parts: ContactTable, deviations: _Columns) -> ContactTable:
+    """Return those of `parts` that deviate, with their new values."""
+    changed = replace(
+        parts,
+        rate=np.rint(parts.rate * deviations["rate"]).clip(1, MAX_RATE).astype(np.int64),
+        delay=(parts.delay + deviations["delay"]).clip(0),
+        loss=np.where(deviations["loss"] < 0, parts.loss, deviations["loss"]),
+        burst=np.where(deviations["burst"] < 0, parts.burst, deviations["burst"]),
+    )
+    return select_rows(changed, np.flatnonzero(_select_deviating_rows(deviations)))
+
+
+def transfer_link_values(
+    table: ContactTable,
+    planned: ContactTable,
+    stated: ContactTable,
+    unlisted: Literal["median", "worse median", "unchanged"] = "median",
+) -> ContactTable:
+    """Return `table` with the deviations of `stated` from `planned`, or itself if there are none.
+
+    `unlisted` selects the deviation of time that either lacks: its link's median, or that only
+    where it is for the worse, or none.
+    """
+    listed, deviations = _compute_deviations(planned, stated)
+    if not _select_deviating_rows(deviations).any():
+        return table
+    parts, rows = clip_to_windows(table, listed.offsets, listed.start, listed.end)
+    changed = _apply_deviations(parts, {name: item[rows] for name, item in deviations.items()})
+    if unlisted != "unchanged":
+        parts, medians = subtract_contacts(table, listed), _compute_link_medians(listed, deviations)
+        medians = {name: column[parts.link] for name, column in medians.items()}
+        if unlisted == "worse median":
+            medians["rate"], medians["delay"] = (
+                medians["rate"].clip(max=1),
+                medians["delay"].clip(0),
+            )
+            medians["loss"][medians["loss"] < parts.loss] = -1
+        changed = overlay_contacts(changed, _apply_deviations(parts, medians))
+    return overlay_contacts(table, changed)
