@@ -29,6 +29,12 @@ Wall times are omitted, because the machine was overloaded.
 | Halcyon week, all tracks cancelled for two days, 100 candidates; 6 samples, 16 passes tested for release | 3 passes: 3,251 missed products become 0, in all 6 unseen samples too | All 16 | 114 |
 | Mars relay plan with 2% lost passes, 30-minute extensions as 98 candidates; 20 samples | 2 passes: the own sample misses 14 instead of 16; no gain in unseen samples | 8 of 64, at the fifth verification | 1,470 of 1 CPU second, including an earlier search's; about 500 for the request |
 
+## Spare passes
+
+Twenty samples lack a given loss of 2% in two sets of three, so they released the spare for it. More samples only move that limit: 150 would find
+it 95% of the time. The release is now also replayed with each of the 32 most critical remaining passes lost, and fitted to the losses that cost more.
+Weather, crashes and double losses are still left to the samples.
+
 ## Wrong guesses
 
 - **Lateness as part of the request's cost** added a third pass to the second case, which made no product timely.

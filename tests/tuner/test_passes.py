@@ -118,6 +118,15 @@ def test_spare_pass_is_kept_if_other_samples_need_it(tmp_path):
     assert "01:00" not in [start for _, start, _ in list_periods(result.release)]
 
 
+def test_spare_pass_is_kept_for_a_loss_that_no_sample_has(tmp_path):
+    """Two of the passes at 02:00, 03:00 and 04:00 are needed, and either may be lost."""
+    scenario = build_rover_scenario(error_model={"lost": 1e-3})
+    added = [row for hour in "457" for row in make_pass("dss43", f"0{hour}:00", f"0{hour}:30")]
+    changed = lighttime.apply_changes(scenario, add_contacts=added)
+    result = plan_inline(dataclasses.replace(changed, branch=None), tmp_path, at="90 min")
+    assert result.release and all(start >= "05:00" for _, start, _ in list_periods(result.release))
+
+
 def test_request_grows_for_misses_of_other_samples(tmp_path):
     scenario = build_rover_scenario(error_model={"lost": 0.3}, seed=OWN_SEED)
     candidates = [row for hour in "234" for row in make_pass("dss43", f"0{hour}:31", f"0{hour}:58")]

@@ -4,10 +4,12 @@ from collections.abc import Sequence
 from typing import Final
 
 from lighttime.replay.outcome import Outcome
+from lighttime.scenario.damage import tabulate_link_models
 from lighttime.tuner.passes.inventory import Track
 from lighttime.tuner.passes.trials import (
     COST_TOLERANCE,
     Case,
+    LostPass,
     PassTrials,
     Tracks,
     compute_cost,
@@ -18,6 +20,7 @@ GROUP_COUNT: Final = 16  # the prefixes that one step tests
 MAX_GROUP_TRIAL_COUNT: Final = 64  # that a selection starts; its last step may exceed it
 MAX_FITTED_COUNT: Final = 3  # of the samples that one failed verification adds
 MAX_VERIFICATION_COUNT: Final = 5
+MAX_LOST_PASS_COUNT: Final = 32  # of the remaining passes, each lost alone
 
 
 def compute_mean_latency(outcome: Outcome) -> float:
@@ -33,8 +36,12 @@ class ReleaseSearch:
         self._trials = trials
         self._requests = [*dict.fromkeys([(), requested])]
 
-    def _list_cases(self, released: Sequence[Track], seeds: Sequence[int]) -> list[Case]:
-        return [Case(seed, item, tuple(released)) for seed in seeds for item in self._requests]
+    def _list_cases(self, released: Sequence[Track], samples: Sequence[Case]) -> list[Case]:
+        return [
+            sample._replace(requested=item, released=tuple(released))
+            for sample in samples
+            for item in self._requests
+        ]
 
     def _measure_increase(self, case: Case, next_cases: Sequence[Case]) -> float:
         """Return the cost of `case` above that of its sample without the release."""
@@ -55,15 +62,15 @@ class ReleaseSearch:
         }
         return sorted(latencies, key=latencies.__getitem__)
 
-    def select_passes(self, tracks: Sequence[Track], seeds: Sequence[int]) -> Tracks:
-        """Release ever longer prefixes of `tracks`. Skip a group that costs in any of `seeds`."""
+    def select_passes(self, tracks: Sequence[Track], samples: Sequence[Case]) -> Tracks:
+        """Release ever longer prefixes of `tracks`. Skip a group that costs in any of `samples`."""
         self._trials.label = "Releasing passes together"
         released, trial_count = Tracks(), 0
         while tracks and trial_count < MAX_GROUP_TRIAL_COUNT:
             lengths = list_prefix_lengths(len(tracks), GROUP_COUNT)
             sets = [(*released, *tracks[:length]) for length in lengths]
             # The whole rest comes first, and ends the search if it costs nothing.
-            cases = [self._list_cases(items, seeds) for items in (sets[-1], *sets)]
+            cases = [self._list_cases(items, samples) for items in (sets[-1], *sets)]
             trial_count += len(sets)
             for index, group in enumerate(cases):
                 following = [case for items in cases[index:] for case in items]
@@ -82,8 +89,9 @@ class ReleaseSearch:
     def list_costly_seeds(self, released: Tracks, seeds: Sequence[int]) -> list[int]:
         """Return no seed unless the mean cost rises; else those that cost more, the worst first."""
         self._trials.label = "Verifying on unseen samples"
-        cases = self._list_cases(released, seeds)
-        self._trials.measure_cases(cases + self._list_cases((), seeds))
+        samples = [*map(Case, seeds)]
+        cases = self._list_cases(released, samples)
+        self._trials.measure_cases(cases + self._list_cases((), samples))
         increases = {case: self._measure_increase(case, []) for case in cases}
         costly_cases = [
             case
@@ -96,16 +104,60 @@ class ReleaseSearch:
         costly_cases.sort(key=increases.__getitem__, reverse=True)
         return [*dict.fromkeys(case.seed for case in costly_cases)]
 
+    def _list_lost_passes(self, released: Tracks) -> list[LostPass]:
+        """Return the most critical of the remaining passes that the error model can lose."""
+        trials, case = self._trials, Case(self._trials.own_seed, (), released)
+        model = trials.inventory.scenario.error_model
+        if not (model.lost or any(rule.lost for rule in model.links)):
+            return []
+        plan, (outcome,) = trials.build_config(case).plan, trials.measure_cases([case])
+        probabilities, passes = tabulate_link_models(plan, model)["lost"], list[LostPass]()
+        for item in outcome.critical_passes:
+            ends = plan.link_source.item(item.link), plan.link_destination.item(item.link)
+            link = "<->".join(plan.nodes[node].name for node in sorted(ends))
+            is_listed = any(
+                other.link == link and other.start < item.end and item.start < other.end
+                for other in passes
+            )
+            if item.start >= trials.inventory.time and probabilities[item.link] and not is_listed:
+                passes.append(LostPass(link, item.start, item.end))
+        return passes[:MAX_LOST_PASS_COUNT]
+
+    def list_costly_losses(self, released: Tracks) -> list[Case]:
+        """Return the single losses for which `released` has a spare pass, the worst first.
+
+        Random samples are too few to contain each of them.
+        """
+        self._trials.label = "Losing each remaining pass"
+        seed = self._trials.own_seed
+        samples = [Case(seed, lost=item) for item in self._list_lost_passes(released)]
+        cases = self._list_cases(released, samples)
+        outcomes = self._trials.measure_cases(cases)
+        cases = [case for case, item in zip(cases, outcomes, strict=True) if compute_cost(item)]
+        self._trials.measure_cases([case._replace(released=()) for case in cases])
+        increases = {case: self._measure_increase(case, []) for case in cases}
+        cases = [case for case in cases if increases[case] > COST_TOLERANCE]
+        cases.sort(key=increases.__getitem__, reverse=True)
+        return [*dict.fromkeys(Case(seed, lost=case.lost) for case in cases)]
+
+    def _select_unneeded(self, tracks: Sequence[Track], samples: list[Case]) -> Tracks:
+        """Return what costs nothing in `samples` or after a single loss. Extends `samples`."""
+        while (tracks := self.select_passes(tracks, samples)) and (
+            losses := self.list_costly_losses(tracks)
+        ):
+            samples[:0] = losses[:MAX_FITTED_COUNT]
+        return tuple(tracks)
+
     def find_release(self, tracks: Sequence[Track], seeds: list[int]) -> tuple[Tracks, list[int]]:
         """Return some of `tracks`, and unseen samples on which they cost nothing; first `seeds`."""
-        fitted_seeds = [self._trials.own_seed]
+        fitted = [Case(self._trials.own_seed)]
         for attempt in range(MAX_VERIFICATION_COUNT):
-            if not (tracks := self.select_passes(tracks, fitted_seeds)):
+            if not (tracks := self._select_unneeded(tracks, fitted)):
                 break
             unseen_seeds = self._trials.draw_seeds(len(seeds)) if attempt else seeds
             if not (costly_seeds := self.list_costly_seeds(tracks, unseen_seeds)):
                 return tracks, unseen_seeds
-            fitted_seeds = costly_seeds[:MAX_FITTED_COUNT] + fitted_seeds
+            fitted[:0] = map(Case, costly_seeds[:MAX_FITTED_COUNT])
             if attempt:  # new samples have other losses, so refitting alone may never end
                 tracks = tracks[: len(tracks) // 2]
         return (), seeds

@@ -18,6 +18,7 @@ from lighttime.replay.simulation import TrialResult
 from lighttime.replay.worker import Trial, build_trial_config, list_trials
 from lighttime.scenario.branch_input import list_sample_seeds
 from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.schema import FaultTable
 from lighttime.tuner.passes.inventory import PassInventory, Track
 
 COST_TOLERANCE: Final = 1e-12  # rounding only
@@ -25,10 +26,17 @@ COST_TOLERANCE: Final = 1e-12  # rounding only
 Tracks = tuple[Track, ...]
 
 
+class LostPass(NamedTuple):
+    link: str  # "A<->B"
+    start: int
+    end: int
+
+
 class Case(NamedTuple):
     seed: int
     requested: Tracks = ()
     released: Tracks = ()
+    lost: LostPass | None = None
 
 
 def compute_cost(outcome: Outcome) -> float:
@@ -78,10 +86,14 @@ class PassTrials:
 
     def create_trial(self, case: Case) -> Trial:
         """Any sample but the scenario's own may be reported, which needs its deliveries."""
+        change = self._build_change(case.requested, case.released)
+        if lost := case.lost:
+            fault = FaultTable("outage", link=lost.link, start=lost.start, end=lost.end)
+            change = structs.replace(change, faults=(fault,))
         return list_trials(
             self.inventory.scenario.settings,
             [Sample(case.seed, is_recorded=True)],
-            (self._build_change(case.requested, case.released),),
+            (change,),
             records_deliveries=case.seed != self.own_seed,
         )[0]
 
