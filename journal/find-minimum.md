@@ -20,6 +20,14 @@ replayed on three times as many unseen seeds, for a Clopper-Pearson bound.
 On `examples/relay`, a minimum took 6 to 10 values. With 10 seeds, all 30 unseen ones passed in four searches for a store or a rate. With 4 seeds,
 10 of 12 passed at the minimum lifetime, as the rank statistic predicts.
 
-## Limits
+## Delivery is not monotonic
 
-Delivery is not monotonic: with `sabr`, 8 of 10 seeds passed at 62.8 kbit/s, 1 at 74.6 and all at 81.4. The result is a tested boundary, and no proof for other values.
+With `sabr`, 8 of 10 seeds passed at 62.8 kbit/s, 1 at 74.6 and all at 81.4. A relay can also be on time only while it is small enough to divert traffic.
+
+| Option | Result |
+|---|---|
+| Bisection alone | It returned any boundary, so a value just above the minimum could fail. It said "none" after two values. |
+| Every step of the range | Not built: 320 values for a rate, and about 550 for a store |
+| The 16 steps above a boundary; a failure moves the search above it (chosen) | Up to 16 more values, all in one round |
+
+If the estimate and the largest value fail, nine powers of 2 around the estimate follow. The result is no proof for untested values.

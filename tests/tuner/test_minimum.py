@@ -6,6 +6,7 @@ import shlex
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 import lighttime
@@ -15,7 +16,7 @@ from lighttime.replay.runner import InlineExecutor
 from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
-from lighttime.tuner.sweep.minimum import choose_next_step
+from lighttime.tuner.sweep.minimum import VERIFIED_STEP_COUNT, choose_best_step, list_next_steps
 from lighttime.tuner.sweep.output import build_sweep_page, format_sweep
 from tests.support.commands import capture_command
 from tests.support.scenarios import (
@@ -125,8 +126,29 @@ def test_search_for_an_unneeded_store_ends_before_fragments_become_tiny(tmp_path
 
 def test_no_minimum_is_stated_if_the_largest_value_fails(tmp_path):
     result = sweep_minimum(make_store_scenario(storage={"r": 10**5}), tmp_path, "flows.*.lifetime")
-    assert (result.minimums[0].value, len(result.minimums[0].tested_values)) == (None, 2)
+    (minimum,) = result.minimums
+    assert minimum.value is None and not any(item.on_time_count for item in minimum.tested_values)
     assert "Minimum flows.*.lifetime: none; even " in format_sweep(result)
+    assert f"Nor is any of {len(minimum.tested_values) - 1} smaller values" in format_sweep(result)
+
+
+def test_minimum_is_found_if_only_a_small_store_diverts_the_traffic(tmp_path):
+    """`sabr` sends all that fits to `early`, but neither downlink carries both flows."""
+    contacts = make_bidirectional_contacts("early", "earth", 1000, 1100, 1e5)
+    contacts += make_bidirectional_contacts("late", "earth", 2000, 2100, 1.3e5)
+    for rover, start in ("a", 100), ("b", 200):
+        contacts += [(rover, "early", start, start + 50, 1e6)]
+        contacts += [("early", rover, start, start + 50, 1e4)]  # too slow to return the excess
+        contacts += make_bidirectional_contacts(rover, "late", start + 400, start + 450, 1e6)
+    flows = [make_flow(rover, "earth", count=10, size=100_000) for rover in "ab"]
+    scenario = make_scenario(contacts, flows, end=3000, settings=["routing.algorithm=sabr"])
+    result = sweep_minimum(scenario, tmp_path, "nodes.early.storage")
+    (minimum,) = result.minimums
+    assert replay_scenario(
+        scenario, load_settings(assignments=minimum.assignments, base=scenario.settings)
+    ).is_on_time
+    assert not minimum.tested_values[-1].on_time_count
+    assert "larger values that are NOT on time: " in format_sweep(result)
 
 
 def test_store_that_cannot_hold_its_backlog_is_refused_without_a_failure(tmp_path):
@@ -156,12 +178,25 @@ def test_bad_key_is_refused_before_any_replay(tmp_path, key, message):
     assert not (tmp_path / "out").exists()
 
 
+def search_steps(is_on_time, first_step):
+    results = {}
+    while steps := list_next_steps(results, first_step, 100):
+        assert not results.keys() & steps
+        results |= {step: is_on_time(step) for step in steps}
+    return choose_best_step(results)[0], results
+
+
 @pytest.mark.parametrize("first_step", [0, 37, 99])
 def test_search_finds_each_threshold(first_step):
     for threshold in range(101):
-        results = {}
-        while (step := choose_next_step(results, first_step, 100)) is not None:
-            assert step not in results
-            results[step] = step >= threshold
-        assert min((step for step in results if results[step]), default=100) == threshold
-        assert len(results) <= 13
+        best_step, results = search_steps(threshold.__le__, first_step)
+        assert best_step == (threshold if threshold < 100 else None)
+        assert len(results) <= 13 + VERIFIED_STEP_COUNT
+
+
+def test_no_value_shortly_above_the_minimum_fails():
+    random = np.random.default_rng(0)
+    for _ in range(300):
+        is_on_time = np.arange(100) + random.normal(0, 5, 100) > random.integers(10, 60)
+        step, _ = search_steps(is_on_time.item, int(random.integers(100)))
+        assert is_on_time[step : step + VERIFIED_STEP_COUNT + 1].all() and not is_on_time[step - 1]

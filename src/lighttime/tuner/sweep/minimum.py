@@ -18,20 +18,43 @@ from lighttime.tuner.sweep.quantities import STEPS_PER_DOUBLING, Quantity
 from lighttime.tuner.sweep.result import Minimum, TestedValue, Variant
 
 UNSEEN_SEED_FACTOR: Final = 3  # times the number of seeds in the search
+VERIFIED_STEP_COUNT: Final = STEPS_PER_DOUBLING  # above a minimum, which must all be on time
+# The doublings of the estimate to try, if neither it nor the largest value is on time.
+_PROBED_DOUBLINGS: Final = (-1, 1, -2, 2, -3, 3, -4, -5, -6)
 
 
-def choose_next_step(results: Mapping[int, bool], first_step: int, step_count: int) -> int | None:
-    """Halve or double the value until the result changes, and then bisect.
+def choose_best_step(results: Mapping[int, bool]) -> tuple[int | None, bool]:
+    """Return the least step on time without a failure shortly above it, and True.
 
-    `results` says which steps were on time. If `first_step` is not, the last step follows.
+    If every step on time has such a failure, return the least of them, and False.
     """
-    upper = min((step for step, is_on_time in results.items() if is_on_time), default=None)
+    steps = sorted(step for step, is_on_time in results.items() if is_on_time)
+    for step in steps:
+        if all(results.get(step + offset + 1, True) for offset in range(VERIFIED_STEP_COUNT)):
+            return step, True
+    return min(steps, default=None), False
+
+
+def list_next_steps(results: Mapping[int, bool], first_step: int, step_count: int) -> list[int]:
+    """Halve or double the value until the result changes, bisect, and verify the steps above.
+
+    `results` says which steps were on time. Delivery is not monotonic: a full relay, for example,
+    diverts traffic that a larger one would accept and fail to deliver.
+    """
+    upper, is_stable = choose_best_step(results)
+    probes = [] if is_stable else [first_step, step_count - 1]
     if upper is None:
-        return next((step for step in (first_step, step_count - 1) if step not in results), None)
+        steps = (first_step + item * STEPS_PER_DOUBLING for item in _PROBED_DOUBLINGS)
+        probes += [min(max(step, 0), step_count - 1) for step in steps]
+    if (probes := [step for step in probes if step not in results]) or upper is None:
+        return probes[:1]
     lower = max((step for step in results if step < upper), default=None)
-    if lower is None:
-        return max(0, upper - STEPS_PER_DOUBLING) if upper else None
-    return min(lower + STEPS_PER_DOUBLING, (lower + upper) // 2) if upper - lower > 1 else None
+    if lower is None and upper:
+        return [max(0, upper - STEPS_PER_DOUBLING)]
+    if lower is not None and upper - lower > 1:
+        return [min(lower + STEPS_PER_DOUBLING, (lower + upper) // 2)]
+    end = min(step_count, upper + 1 + VERIFIED_STEP_COUNT * is_stable)
+    return [step for step in range(upper, end) if step not in results]
 
 
 @dataclass
@@ -55,18 +78,21 @@ class MinimumSearch:
         changes = self.list_changes(self.quantity.values[step])
         return list_trials(self.settings, samples or self.samples, changes)
 
-    def get_next_step(self, assumed: Mapping[int, bool]) -> int | None:
-        values, seed_count = self.quantity.values, len(self.samples)
-        results = {step: item.on_time_count == seed_count for step, item in self.tested.items()}
+    def _get_results(self) -> dict[int, bool]:
+        return {step: item.on_time_count == len(self.samples) for step, item in self.tested.items()}
+
+    def list_steps(self, assumed: Mapping[int, bool]) -> list[int]:
+        """Return the steps of the next round."""
+        values = self.quantity.values
         estimate = self.quantity.estimate_value(self.unchanged_outcomes)
         first_step = min(bisect_left(values, estimate), len(values) - 1)
-        step = choose_next_step(results | dict(assumed), first_step, len(values))
-        return None if self.has_error else step
+        steps = list_next_steps(self._get_results() | dict(assumed), first_step, len(values))
+        return [] if self.has_error else steps
 
     def list_later_trials(self, step: int) -> Iterator[Trial]:
         """Yield the trials that follow either result of `step`, for idle workers."""
         for is_on_time in True, False:
-            if (later_step := self.get_next_step({step: is_on_time})) is not None:
+            for later_step in self.list_steps({step: is_on_time})[:1]:
                 yield from self.list_step_trials(later_step)
 
     def record_step(self, step: int) -> None:
@@ -74,7 +100,7 @@ class MinimumSearch:
         results = [*map(self.runner.get_result, self.list_step_trials(step))]
         outcomes = [result.outcome for result in results if result.outcome]
         refusals = [item.error for item in results if item.error.startswith(INPUT_ERROR_PREFIX)]
-        self.has_error = len(outcomes) + len(refusals) < len(results)
+        self.has_error |= len(outcomes) + len(refusals) < len(results)
         if not self.has_error:
             self.tested[step] = TestedValue(
                 self.quantity.values[step],
@@ -84,9 +110,7 @@ class MinimumSearch:
             )
 
     def get_best_step(self) -> int | None:
-        seed_count = len(self.samples)
-        steps = (step for step, item in self.tested.items() if item.on_time_count == seed_count)
-        return None if self.has_error else min(steps, default=None)
+        return None if self.has_error else choose_best_step(self._get_results())[0]
 
     def summarize_search(self, unseen_samples: list[Sample]) -> Minimum:
         """The trials of the best step on `unseen_samples` must have been run."""
@@ -130,12 +154,10 @@ def list_unseen_samples(samples: Sequence[Sample]) -> list[Sample]:
 def find_minimums(
     runner: TrialRunner, searches: list[MinimumSearch], unseen_samples: list[Sample]
 ) -> list[Minimum]:
-    """Each round decides one value per search, so that no result depends on the worker count."""
+    """The values of a round, and so the results, do not depend on the worker count."""
     labels = (f"Finding the minimum, round {number}" for number in count(1))
     runner.expects_refusals = runner.kills_obsolete_trials = True
-    while batch := [
-        (item, step) for item in searches if (step := item.get_next_step({})) is not None
-    ]:
+    while batch := [(item, step) for item in searches for step in item.list_steps({})]:
         trials = [trial for search, step in batch for trial in search.list_step_trials(step)]
         later_trials = chain(*(search.list_later_trials(step) for search, step in batch))
         idle_count = max(0, runner.worker_count - len(trials))
@@ -145,8 +167,8 @@ def find_minimums(
     trials = [
         trial
         for search in searches
-        if unseen_samples and (step := search.get_best_step()) is not None
-        for trial in search.list_step_trials(step, unseen_samples)
+        if unseen_samples and (best_step := search.get_best_step()) is not None
+        for trial in search.list_step_trials(best_step, unseen_samples)
     ]
     runner.run_trials("Testing unseen seeds", trials)
     return [search.summarize_search(unseen_samples) for search in searches]

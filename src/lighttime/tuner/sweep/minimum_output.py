@@ -2,9 +2,10 @@
 
 import math
 import shlex
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Final
 
+from lighttime.analysis.formatting import join_names
 from lighttime.analysis.report.figures import (
     SIZE_AXIS,
     build_layout,
@@ -55,7 +56,23 @@ def _describe_confidence(minimum: Minimum) -> str:
     return text + " More seeds give a safer value." * bool(minimum.unseen_miss_count)
 
 
-def describe_minimum(minimum: Minimum) -> Iterator[str]:
+def _describe_other_values(minimum: Minimum, format_value: Callable[[int], str]) -> str:
+    """Name the tested values that a monotonic result would not have."""
+    value, larger, smaller = minimum.value or 0, [], []
+    for item in minimum.tested_values:
+        is_on_time = item.on_time_count == minimum.seed_count
+        if item.value > value and not is_on_time:
+            larger.append(format_value(item.value))
+        elif item.value < value and is_on_time:
+            smaller.append(format_value(item.value))
+    parts = [f"larger values that are NOT on time: {join_names(larger)}"] * bool(larger)
+    parts += [
+        f"smaller ones that are on time, but next to one that is not: {join_names(smaller)}"
+    ] * bool(smaller)
+    return f"Delivery is not monotonic; {'; '.join(parts)}." if parts else ""
+
+
+def describe_minimum(minimum: Minimum, run_options: Sequence[str] = ()) -> Iterator[str]:
     format_value = _UNITS[minimum.key.rpartition(".")[2]][0]
     case = describe_case(minimum)
     subject = f"Minimum {minimum.key}" + f" with {case}" * bool(case)
@@ -64,18 +81,25 @@ def describe_minimum(minimum: Minimum) -> Iterator[str]:
         failure = _describe_failure(minimum, format_value(minimum.failing_value))
     if minimum.value is None:
         yield f"{subject}: " + (f"none; even {failure}." if failure else "a replay failed.")
+        if failure and (count := len(minimum.tested_values) - 1):
+            least = format_value(minimum.tested_values[0].value)
+            yield f"  Nor is any of {count} smaller values, from {least}. No other was tried."
         return
     seeds = f" with all {minimum.seed_count} seeds" * (minimum.seed_count > 1)
     failure = failure or "no smaller value is tried, so the traffic may not depend on it"
     yield f"{subject}: {format_value(minimum.value)} is on time{seeds}; {failure}."
+    if text := _describe_other_values(minimum, format_value):
+        yield f"  {text}"
     yield f"  {_describe_confidence(minimum)}"
-    if minimum.scenario_name:
-        yield f"  It is those links' highest planned rate in the scenario {minimum.scenario_name}."
-    else:
+    if not minimum.scenario_name:
         assignments = [*map("=".join, minimum.variant), *minimum.assignments]
         options = [word for item in assignments for word in ("--set", item)]
-        options += ["--load", f"{minimum.load:g}"] * (minimum.load != 1)
-        yield f"  Its options for lighttime run: {shlex.join(options)}"
+        options += ["--load", f"{minimum.load:.15g}"] * (minimum.load != 1)
+        yield f"  Its options for lighttime run: {shlex.join([*options, *run_options])}"
+    elif minimum.assignments:
+        yield f"  Give lighttime run the scenario {minimum.scenario_name}."
+    else:
+        yield f"  It is those links' highest planned rate in the scenario {minimum.scenario_name}."
 
 
 def plot_tested_values(minimums: Sequence[Minimum]) -> Chart:

@@ -92,8 +92,21 @@ def _describe_margin(margin: Margin) -> str:
     )
 
 
+def _describe_lower_loads(result: SweepResult, margin: Margin) -> str:
+    """Name the loads of `--load` that fail below `margin`."""
+    loads = [
+        f"{load:g}"
+        for (variant, load), outcomes in result.outcomes.items()
+        if variant == margin.variant and load < (margin.load or 0)
+        if not all(item.is_on_time for item in outcomes)
+    ]
+    return f" Lower loads that are NOT on time: {join_names(loads)}." * bool(loads)
+
+
 def _describe_margins(result: SweepResult) -> list[str]:
-    lines = list(map(_describe_margin, result.margins))
+    lines = [
+        _describe_margin(item) + _describe_lower_loads(result, item) for item in result.margins
+    ]
     count = sum(
         0 < outcome.partial_count == outcome.missed_count
         for outcomes in result.outcomes.values()
@@ -108,7 +121,16 @@ def _describe_margins(result: SweepResult) -> list[str]:
 
 
 def _describe_minimums(result: SweepResult) -> list[str]:
-    return [line for minimum in result.minimums for line in describe_minimum(minimum)]
+    return [
+        line
+        for minimum in result.minimums
+        for line in describe_minimum(minimum, result.run_options)
+    ]
+
+
+def _describe_duration(result: SweepResult) -> list[str]:
+    text = f"All results cover only the traffic of the first {result.duration} (--duration)."
+    return [text] * bool(result.duration)
 
 
 def _describe_winners(result: SweepResult) -> Iterator[str]:
@@ -148,7 +170,7 @@ def _list_ineffective_keys(result: SweepResult) -> Iterator[str]:
 
 def format_sweep(result: SweepResult) -> str:
     lines = [*_describe_winners(result), *_describe_margins(result), *_describe_minimums(result)]
-    lines += _list_ineffective_keys(result)
+    lines += [*_describe_duration(result), *_list_ineffective_keys(result)]
     return "\n".join([tabulate_sweep(result).format_text(), *map(escape_controls, lines)])
 
 
@@ -223,6 +245,7 @@ def build_sweep_page(name: str, result: SweepResult) -> Page:
         ("Ranking", list(_describe_winners(result)), "neutral"),
         ("Traffic margin", _describe_margins(result), "neutral"),
         ("Minimum", [*map(str.strip, _describe_minimums(result))], "neutral"),
+        ("Duration", _describe_duration(result), "neutral"),
         ("Keys without effect", list(_list_ineffective_keys(result)), "warning"),
     ]
     verdict = f"{on_time_count:,} of {len(outcomes):,} replays delivered everything on time."

@@ -76,7 +76,7 @@ class Minimum:
     variant: Variant
     load: float
     key: str
-    value: int | None  # None if the largest value fails
+    value: int | None  # None if no tested value is on time
     failing_value: int | None  # None if the smallest value is on time
     seed_count: int
     tested_values: list[TestedValue]  # ascending
@@ -84,7 +84,7 @@ class Minimum:
     unseen_miss_count: int = 0
     max_miss_probability: float | None = None  # per replay at `value`, with 95% confidence
     assignments: list[str] = field(default_factory=list)  # for `--set`, unless `key` is a rate
-    scenario_name: str = ""  # for a rate: the directory, within the output, that `run` loads
+    scenario_name: str = ""  # the directory in the output that `run` loads, if options cannot do
     peak_storage_bytes: dict[str, int] = field(default_factory=dict)  # by node, at `value`
 
 
@@ -98,3 +98,5 @@ class SweepResult:
     uses_seed: bool = True  # False if the scenario has no random input
     minimums: list[Minimum] = field(default_factory=list)  # by variant and load
     node_names: Sequence[str] = ()
+    duration: str | None = None  # of the replayed traffic
+    run_options: Sequence[str] = ()  # that `run` needs besides those of a row or a minimum
