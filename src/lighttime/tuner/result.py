@@ -94,6 +94,7 @@ class TuningResult:
     replay_count: int = 0  # excludes trials that were read from the log
     reused_count: int = 0  # of the trials that were read from the log
     wall_time_s: float = 0
+    duration: str | None = None  # of the traffic that all results cover
 
     def set_changes(self, changes: Sequence[MeasuredChange]) -> None:
         """Make `settings` the starting settings with `changes`."""

@@ -30,6 +30,7 @@ from lighttime.tuner.output.page import build_tuning_page
 from lighttime.tuner.output.text import (
     RELAXED_NAME,
     SIZED_NAME,
+    describe_scope,
     describe_sizing,
     format_report,
     list_verdicts,
@@ -100,14 +101,16 @@ def write_outputs(
         PAGE_NAME: render_page(build_tuning_page(scenario, result)),
         RESULT_NAME: msgspec.json.encode(result).decode() + "\n",
     }
+    scope = describe_scope(result)
     if result.diagnosis and (relaxed := result.diagnosis.relaxed_settings):
         header = f"{SETTINGS_NAME} with lifetimes LONGER than {scenario.name} requires."
-        files[RELAXED_NAME] = format_settings(relaxed, header=header)
+        files[RELAXED_NAME] = format_settings(relaxed, header="\n".join([header, *scope]))
     if sizing := result.sizing:
         comments |= {limit.key: f"{limit.reason}." for limit in sizing.limits}
-        header = "\n".join([f"Sized for {scenario.name}.", *describe_sizing(result)])
+        header = "\n".join([f"Sized for {scenario.name}.", *scope, *describe_sizing(result)])
         files[SIZED_NAME] = format_settings(sizing.settings, comments, header)
     for remedy in result.diagnosis.requests if result.diagnosis else ():
         texts = _format_remedy(scenario, result.settings, remedy)
+        texts[REQUEST_NAME] += "".join(f"# {line}\n" for line in scope)
         files |= {f"{REMEDIES_NAME}/{remedy.name}/{name}": text for name, text in texts.items()}
     write_files(directory, files)

@@ -58,8 +58,16 @@ def describe_sizing(result: TuningResult) -> list[str]:
     return lines + sizing.sacrifices
 
 
+def describe_scope(result: TuningResult) -> list[str]:
+    text = (
+        f"Only the traffic of the first {result.duration} was used (--duration); later traffic "
+        "may need other values."
+    )
+    return [text] * bool(result.duration)
+
+
 def list_verdicts(result: TuningResult) -> list[str]:
-    lines = [*result.refusals, *result.tolerance]
+    lines = [*describe_scope(result), *result.refusals, *result.tolerance]
     if result.validation and not result.is_search_finished:
         lines.append(
             "The search for better settings did NOT finish within the budget. Repeat the command "

@@ -7,7 +7,7 @@ import msgspec
 
 from lighttime.plan.document import describe_unknown_name, get_field_schemas
 from lighttime.plan.errors import InputError
-from lighttime.plan.model import Plan
+from lighttime.plan.model import Flow, Plan
 from lighttime.plan.name_classes import compress_names
 from lighttime.plan.overrides import (
     WILDCARD,
@@ -90,7 +90,9 @@ def _match_keys(pattern: str, keys: list[str]) -> list[str]:
 class FixedKeys:
     """The keys that `patterns` match. A global key and its per-hop overrides pin each other."""
 
-    def __init__(self, plan: Plan, patterns: Iterable[str]) -> None:
+    def __init__(self, plan: Plan, patterns: Iterable[str], uncut_plan: Plan | None = None) -> None:
+        """`uncut_plan` has the traffic that `--duration` has removed from `plan` too."""
+        self._flows = (uncut_plan or plan).flows
         keys = [key for key, _ in flatten_settings(Settings())]
         for table, struct_type in _TABLES.items():
             names, fields = _list_names(plan, table), struct_type.__struct_fields__
@@ -115,6 +117,17 @@ class FixedKeys:
         if key in self._keys or key.rpartition(".")[2] in other_fields:
             return True
         return WILDCARD in key and any(matches_pattern(key, fixed) for fixed in self._keys)
+
+    def list_flows(self, key: str) -> list[Flow]:
+        """Return the whole flows whose lifetime `key` sets, if it is such a key."""
+        table, _, rest = key.partition(".")
+        pattern, _, field = rest.rpartition(".")
+        is_lifetime = (table, field) == ("flows", "lifetime")
+        return [
+            flow
+            for flow in self._flows
+            if is_lifetime and matches_pattern(pattern, flow.class_name)
+        ]
 
     def filter_changes(self, changes: Iterable[Change]) -> list[Change]:
         """Remove the assignments to fixed keys, and the changes of which nothing remains."""

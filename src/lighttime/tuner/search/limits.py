@@ -68,7 +68,7 @@ def _group_indexes(names: Sequence[str]) -> Iterator[tuple[str, list[int]]]:
 Estimator = Callable[[list[int]], tuple[float, str]]
 
 
-def _find_max_deadline(flow: Flow) -> int:
+def find_max_deadline(flow: Flow) -> int:
     """Return the longest deadline of `flow`. Without any, return 0."""
     rows = np.arange(len(flow.submissions.times) if flow.submissions else 1)
     deadlines = flow.get_deadlines(rows)
@@ -81,7 +81,7 @@ def _limit_lifetimes(plan: Plan, estimate_need: Estimator) -> Iterator[Limit]:
         stated = min(flow.min_lifetime for flow in flows)
         need, reason = estimate_need(indexes)
         value = round_up_lifetime(need)
-        if (deadline := max(map(_find_max_deadline, flows))) > value:
+        if (deadline := max(map(find_max_deadline, flows))) > value:
             value, reason = deadline, f"{reason}; raised to the deadline"
         if need and value < stated:
             texts = format_duration(value), describe_duration(stated)

@@ -31,6 +31,7 @@ MODEL_KEYS: Final = ("processing_delay", "loss_model", "ltp.segment_size")
 BUSY_CLASS_COUNT: Final = 2
 BLOCK_SIZE_SCALE: Final = 0.25
 BUNDLE_SIZE_DIVISORS: Final = (5, 25)
+DEADLINE_GROUP: Final = "deadline"
 MIN_SEGMENTS_PER_BUNDLE: Final = 4
 _DEFAULT_REASONS: Final = {
     "routing.algorithm": "Route by contact volume, deadlines and downstream storage",
@@ -231,7 +232,7 @@ def list_delivery_changes(
     bundle_size = min(get_base_bundle_size(settings), max_size)
     if assignments := _limit_late_lifetimes(resolve_plan(hops.plan, settings), outcomes):
         reason = "Expire at the deadline, because routing and queues act on the expiry"
-        yield Change(reason, assignments, "deadline")
+        yield Change(reason, assignments, DEADLINE_GROUP)
     if max_size > bundle_size:
         assignment = f"max_bundle_size={format_size(round_up_significant(max_size))}"
         yield Change("Send each submission as one bundle", (assignment,), "max_bundle_size")

@@ -1,10 +1,11 @@
 """Chooses and validates the content of `sized.toml`, and finds what it gives up."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Final
 
+from lighttime.plan.model import Flow
 from lighttime.plan.settings import Settings
-from lighttime.plan.units import describe_size
+from lighttime.plan.units import describe_size, format_duration, parse_duration
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.ranking import Comparison
 from lighttime.replay.runner import OutOfTimeError, TrialRunner
@@ -13,7 +14,7 @@ from lighttime.replay.worker import Trial, list_trials
 from lighttime.scenario.changes import change_settings
 from lighttime.tuner.search.combinations import Experiment
 from lighttime.tuner.search.keys import FixedKeys
-from lighttime.tuner.search.limits import Limit, MeasuredLimits, list_hop_timers
+from lighttime.tuner.search.limits import Limit, MeasuredLimits, find_max_deadline, list_hop_timers
 from lighttime.tuner.search.stages import SCREENING_SAMPLE_COUNT, Outcomes, select_worst
 from lighttime.tuner.search.validation import Validation, validate_trials
 
@@ -30,8 +31,24 @@ class Sizing:
     sacrifices: list[str] = field(default_factory=list)  # one sentence per kind of stress
 
 
+def _raise_to_deadline(limit: Limit, flows: list[Flow]) -> list[Limit]:
+    """`flows` are those whose lifetime `limit` sets. They may have rows that were not replayed."""
+    deadline = max(map(find_max_deadline, flows), default=0)
+    if not flows or deadline <= parse_duration(limit.value):
+        return [limit]
+    reason = f"{limit.reason}; raised to a deadline after --duration"
+    raised = replace(limit, value=format_duration(deadline), reason=reason)
+    return [raised] * (deadline < min(flow.min_lifetime for flow in flows))
+
+
 def select_unfixed(limits: list[Limit], fixed_keys: FixedKeys) -> list[Limit]:
-    return [limit for limit in limits if not fixed_keys.is_fixed(limit.key)]
+    """Omit the limits of fixed keys, and put no lifetime below a deadline."""
+    return [
+        item
+        for limit in limits
+        if not fixed_keys.is_fixed(limit.key)
+        for item in _raise_to_deadline(limit, fixed_keys.list_flows(limit.key))
+    ]
 
 
 def apply_limits(settings: Settings, limits: list[Limit]) -> Sizing:

@@ -1,9 +1,12 @@
 """The search for better settings: screen on the worst samples, then verify on fresh ones."""
 
 from dataclasses import dataclass, field
+from itertools import filterfalse
 from typing import Final
 
 from lighttime.plan.settings import Settings
+from lighttime.plan.settings_file import split_assignment
+from lighttime.plan.units import parse_duration
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.ranking import Comparison, compute_miss_score
 from lighttime.replay.runner import TrialRunner
@@ -12,7 +15,12 @@ from lighttime.replay.worker import list_trials
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.tuner.search.combinations import Combination, Experiment, select_first_per_group
 from lighttime.tuner.search.keys import FixedKeys
-from lighttime.tuner.search.proposals import HopClasses, list_corrections, propose_changes
+from lighttime.tuner.search.proposals import (
+    DEADLINE_GROUP,
+    HopClasses,
+    list_corrections,
+    propose_changes,
+)
 
 SCREENING_SAMPLE_COUNT: Final = 4
 # A proposal is abandoned at this multiple of the bursts of the start or its corrections, plus:
@@ -83,8 +91,16 @@ class SettingsSearch:
         self.corrections = select_first_per_group(changes)
         self.reference = self.settings  # with `corrections`, if they improve the scenario itself
 
+    def _expires_early(self, change: Change) -> bool:
+        """Return whether `change` sets a lifetime below a deadline that `--duration` has hidden."""
+        return change.group == DEADLINE_GROUP and any(
+            flow.deadline > parse_duration(value)
+            for key, value in map(split_assignment, change.assignments)
+            for flow in self.fixed_keys.list_flows(key)
+        )
+
     def _filter_changes(self, changes: list[Change]) -> list[Change]:
-        permitted = self.fixed_keys.filter_changes(changes)
+        permitted = filterfalse(self._expires_early, self.fixed_keys.filter_changes(changes))
         return [
             item for item in permitted if change_settings(self.settings, [item]) != self.settings
         ]
