@@ -117,6 +117,14 @@ The table has the share of 500 resampled sets in which all intervals cover the v
 The ranking is unchanged. On two of those six plans, 7% of the sets ranked an option above one of lower mean cost. In every such case
 it does cost less in more samples than it costs more. A sign test alone would be exact, but ranks no five options with under nine samples.
 
+### A rank follows the mean
+
+Variance protects an option from being beaten, so one that lost everything in 5 of 20 samples shared rank 1, above one that always lost 1%.
+An option now has at least the rank of each with a lower mean cost. Ranking by the mean alone was rejected, because it would name a winner between equal options.
+
+No rule can exclude an inversion of the *true* means. Let A always cost 0.06, B always 0, and C 6 with a chance of 5% and else 0. In 36% of the
+sets of 20, C's samples equal B's. A rule that ranks B above A in those sets also ranks C above A, although C's mean is five times A's.
+
 ## Logs, chained commands and large tables
 
 An operator's `actual_contacts` end at the present. Read as outages in progress, their ends left every ground

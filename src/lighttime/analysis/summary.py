@@ -166,6 +166,8 @@ class Summary(msgspec.Struct, kw_only=True):
     end_time_s: float
     is_stopped: bool = False  # before the plan's end
     unoffered_bundles: int | None = None  # if `is_stopped`: the flows' submissions after the stop
+    dropped_bundles: int = 0  # the flows' submissions that a change dropped; they are not offered
+    dropped_bytes: int = 0
     wall_time_s: float = 0.0
     # By node, if any: every unscripted restart of its process, also those that changed nothing.
     process_restarts: dict[str, int] = {}
@@ -259,6 +261,11 @@ def _describe_stop(summary: Summary) -> str:
 def list_caveats(summary: Summary) -> list[str]:
     """Return sentences on what qualifies a run's result, including the influence of its hosts."""
     caveats = [_describe_stop(summary)] if summary.is_stopped else []
+    if count := summary.dropped_bundles:
+        caveats.append(
+            f"NOT offered, because a change dropped them: {format_count(count, 'planned bundle')} "
+            f"({describe_size(summary.dropped_bytes)})."
+        )
     if late_count := summary.late_count:
         caveats.append(f"{format_count(late_count, 'bundle')} arrived after the deadline.")
     if any(
@@ -309,7 +316,7 @@ def _format_result(summary: Summary) -> str:
         if bundles.delivered == bundles.offered:
             return verdict
     if summary.is_fully_delivered:
-        return f"{verdict} Every byte was delivered."
+        return f"{verdict} Every {'offered ' * bool(summary.dropped_bundles)}byte was delivered."
     details = []
     if count := bundles.offered - bundles.delivered:
         details.append(f"{count:,} of {format_count(bundles.offered, 'bundle')}")

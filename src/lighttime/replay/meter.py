@@ -66,6 +66,7 @@ class OutcomeMeter:
         self._undelivered_counts = np.array(counts, np.int64)
         self._offsets = np.append(0, self._undelivered_counts.cumsum())
         self._delivery_times = np.full(sum(counts), NEVER) if records_deliveries else None
+        self._missing_sizes: IntArray | None = None  # like the times, once a delivery lacks bytes
         self._missed_traffic = MissedTrafficMeter(plan)
         self._histograms = np.zeros((len(self._classes), _BUCKET_COUNT), np.int64)
         self._max_latency = np.zeros(len(self._classes), np.int64)
@@ -130,6 +131,10 @@ class OutcomeMeter:
         late = (latency > submissions.deadline).astype(np.int64)
         self._missed_traffic.add_timely_deliveries(flows[late == 0], numbers[late == 0])
         missing_sizes = records["missing_size"][rows]
+        if self._delivery_times is not None and missing_sizes.any():
+            if self._missing_sizes is None:
+                self._missing_sizes = np.zeros_like(self._delivery_times)
+            self._missing_sizes[self._offsets[flows] + numbers] = missing_sizes
         sizes = submissions.size - missing_sizes
         columns = np.ones_like(late), sizes, late, late * sizes
         for index, column in enumerate(columns, 2):
@@ -200,7 +205,9 @@ class OutcomeMeter:
         if self._delivery_times is None:
             return None
         names = [flow.name for flow in self._plan.flows]
-        return Deliveries.encode_times(names, self._offsets, self._delivery_times)
+        return Deliveries.encode_times(
+            names, self._offsets, self._delivery_times, self._missing_sizes
+        )
 
     def build_prefix_outcome(self, end: int) -> PrefixOutcome | None:
         """Return None if a delivery may be cancelled later, or if one was partial."""

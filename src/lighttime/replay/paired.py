@@ -33,8 +33,10 @@ class Measures(NamedTuple):
 
 
 class Rank(NamedTuple):
-    value: int  # 1 if no candidate beats it, and else 1 more than the worst rank of those that do
-    winner_index: int | None = None  # such a candidate
+    value: (
+        int  # worse than that of each candidate that beats it, and no better than a cheaper one's
+    )
+    winner_index: int | None = None  # a candidate of the previous rank that beats it, if any
     measure: str = ""  # in which that one is better
 
 
@@ -101,7 +103,8 @@ def _find_advantage(first: Measures, second: Measures, is_random: bool, level: f
 def rank_candidates(candidates: Sequence[Measures], is_random: bool) -> dict[int, Rank]:
     """Return the rank of each candidate's index, in order of rank and then of mean cost.
 
-    Only a candidate with no higher mean cost can beat another, so there is no cycle.
+    Only a candidate with no higher mean cost can beat another, so there is no cycle. Variance can
+    protect a candidate from being beaten, but does not lift it above one that costs less.
     """
     level, ranks = compute_pair_level(len(candidates)), dict[int, Rank]()
     means = [(item.costs.mean(), item.latencies.mean()) for item in candidates]
@@ -112,5 +115,7 @@ def rank_candidates(candidates: Sequence[Measures], is_random: bool) -> dict[int
                 measure := _find_advantage(candidates[other], candidates[index], is_random, level)
             ):
                 rank = Rank(other_rank.value + 1, other, measure)
-        ranks[index] = rank
+        cheaper_ranks = (ranks[item].value for item in ranks if means[item][0] < means[index][0])
+        min_value = max(cheaper_ranks, default=1)
+        ranks[index] = rank if rank.value >= min_value else Rank(min_value)
     return dict(sorted(ranks.items(), key=lambda item: item[1].value))

@@ -7,7 +7,7 @@ from typing import Final
 from lighttime.plan.model import ContactTable
 from lighttime.plan.settings import Settings
 from lighttime.replay.outcome import Outcome
-from lighttime.replay.ranking import Comparison
+from lighttime.replay.ranking import MIN_DELIVERY_GAIN, Comparison, compute_miss_score
 from lighttime.scenario.model import ErrorModel
 
 SIGNIFICANCE_LEVEL: Final = 0.05
@@ -46,11 +46,16 @@ def select_best(candidates: Sequence[Sequence[Outcome]], is_random: bool) -> lis
     """Return the indexes of the `candidates` that no other beats or, in a cycle, the fewest others.
 
     `Comparison` has thresholds, so it is not transitive. `is_random` says that the outcomes of a
-    candidate are random samples, and not its only possible result.
+    candidate are random samples, and not its only possible result. A candidate that only its
+    variance protects is omitted if it misses more than a beaten one.
     """
     defeat_counts = [
         sum(_is_winner(Comparison(outcomes, other), is_random) for other in candidates)
         for outcomes in candidates
     ]
     min_count = min(defeat_counts)
-    return [index for index, count in enumerate(defeat_counts) if count == min_count]
+    indexes = [index for index, count in enumerate(defeat_counts) if count == min_count]
+    scores = [*map(compute_miss_score, candidates)]
+    beaten_scores = (item for index, item in enumerate(scores) if index not in indexes)
+    max_score = max(min(beaten_scores, default=math.inf), min(scores[item] for item in indexes))
+    return [index for index in indexes if (1 - MIN_DELIVERY_GAIN) * scores[index] <= max_score]

@@ -120,6 +120,12 @@ def build_summary(run_config: RunConfig, result: StageResult, tables: Evidence) 
         links=links,
         nodes=_summarize_nodes(plan, result, tables, restarts),
     )
+    if branches := run_config.list_branches():
+        for sign, flows in (1, branches[0].source.flows), (-1, plan.flows):
+            summary.dropped_bundles += sign * sum(
+                item.count_submissions(plan.end) for item in flows
+            )
+            summary.dropped_bytes += sign * sum(item.count_bytes(plan.end) for item in flows)
     has_evidence = all(violation.promise != "evidence" for violation in summary.violations)
     if has_evidence and end_times.min() < plan.end:
         summary.is_stopped, summary.plan_time_s = True, int(end_times.min()) / SECOND

@@ -1,4 +1,4 @@
-"""The commands of a rehearsal, and the scripted changes of a scenario, in a run's report."""
+"""The commands of a rehearsal, and the changes of a scenario, in a run's report."""
 
 from dataclasses import replace
 from typing import Final, NamedTuple
@@ -33,7 +33,7 @@ def list_command_marks(run: FinishedRun) -> list[CommandMark]:
         if item.kind != "apply"
     ]
     unix_times = {item.time: item.unix_time for item in commands if item.kind == "apply"}
-    for branch in run.run_config.scripted_changes:
+    for branch in run.run_config.list_branches():
         time, change = branch.source.time, branch.source.change
         text = f"apply {change.description}".rstrip() + f": {describe_change(run.plan, change)}"
         marks.append(CommandMark(time, text, unix_times.get(time)))

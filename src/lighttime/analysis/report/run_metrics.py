@@ -11,9 +11,9 @@ from lighttime.plan.units import describe_size, format_count
 def get_level(summary: Summary) -> Level:
     if not (summary.has_passed and summary.is_fully_delivered):
         return "error"
-    if not summary.bundles.offered:
-        return "neutral"
-    return "warning" if summary.late_count else "ok"
+    if summary.late_count or summary.dropped_bundles:
+        return "warning"
+    return "ok" if summary.bundles.offered else "neutral"
 
 
 def build_delivery_metric(label: str, summary: Summary) -> Metric:

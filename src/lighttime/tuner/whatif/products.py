@@ -95,19 +95,32 @@ class OptionProducts:
             self._priorities[self._rows[part.flow.name]] = part.flow.priority
         for stream, first, end, priority in priority_changes:
             self._priorities[products.offsets[stream] :][first:end] = priority
-        self._dropped_count = int((self._priorities == _DROPPED).sum())
+        is_dropped = self._priorities == _DROPPED
+        self._dropped_count, self._dropped_size = _sum_sizes(products.sizes[is_dropped])
+        # By sample: the products that are not late, but lack best-effort bytes.
+        self._partial_rows = [np.arange(0)] * sample_count
         # By sample and product: the time of the delivery, or `NEVER`.
         self._times = np.empty((sample_count, len(products.sizes)), np.int64)
         self._volumes = np.zeros((sample_count, len(periods.labels)))
 
     def add_sample(self, index: int, seed: int, trial: TrialResult, start: int) -> SampleResult:
-        """Record sample number `index`. Its mean latency covers the deliveries from `start` on."""
+        """Record sample number `index`. Its mean latency covers the deliveries from `start` on.
+
+        `Outcome` decides what a miss is; the products that the option drops are further ones.
+        """
         assert trial.outcome and trial.deliveries
         products, times, bounds = self._products, self._times[index], self._periods.bounds
         times.fill(NEVER)
         for name, flow_times in trial.deliveries.split_times().items():
             times[self._rows[name]] = flow_times
-        sums = np.bincount(bounds.searchsorted(times, "right"), products.sizes, len(bounds) + 1)
+        sizes = products.sizes
+        if missing_sizes := trial.deliveries.split_missing_sizes():
+            sizes = sizes.copy()
+            for name, flow_sizes in missing_sizes.items():
+                sizes[self._rows[name]] -= flow_sizes
+            is_partial = (sizes < products.sizes) & (times <= products.due_times)
+            self._partial_rows[index] = np.flatnonzero(is_partial)
+        sums = np.bincount(bounds.searchsorted(times, "right"), sizes, len(bounds) + 1)
         self._volumes[index] = sums[1:-1]
         missed = np.flatnonzero(times > products.due_times)
         late, absent = missed[times[missed] < NEVER], missed[times[missed] == NEVER]
@@ -116,10 +129,10 @@ class OptionProducts:
             seed=seed,
             digest=trial.digest,
             cost=self._compute_cost(trial.outcome, times, late, absent),
-            missed_count=len(missed),
-            missed_bytes=int(products.sizes[missed].sum()),
-            late_count=len(late),
-            undelivered_count=len(absent) - self._dropped_count,
+            missed_count=trial.outcome.missed_count + self._dropped_count,
+            missed_bytes=trial.outcome.missed_bytes + self._dropped_size,
+            late_count=trial.outcome.late_count,
+            undelivered_count=trial.outcome.undelivered_count,
             mean_latency_s=float(latencies.sum(dtype=float)) / max(1, len(latencies)) / SECOND,
         )
 
@@ -159,6 +172,9 @@ class OptionProducts:
     def tabulate_products(self, option_name: str) -> pl.DataFrame:
         """Return this option's rows of `products.csv`. Each margin is that of some sample."""
         products, sample_count = self._products, len(self._times)
+        on_time_counts = (self._times <= products.due_times).sum(0)
+        for rows in self._partial_rows:
+            on_time_counts[rows] -= 1
         self._times.sort(axis=0)
 
         def select_margins(quantile: float) -> pl.Series:
@@ -173,9 +189,7 @@ class OptionProducts:
             pl.all(),
             priority=pl.Series([None, *PRIORITY_NAMES]).gather(self._priorities + 1),
             dropped=pl.Series(self._priorities == _DROPPED),
-            on_time_probability=pl.Series(
-                (self._times <= products.due_times).sum(0) / sample_count
-            ),
+            on_time_probability=pl.Series(on_time_counts / sample_count),
             margin_median_s=select_margins(0.5),
             margin_p5_s=select_margins(LOW_QUANTILE),
         )

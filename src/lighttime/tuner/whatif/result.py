@@ -36,7 +36,7 @@ class WhatIfOptions:
 
 
 class SampleResult(msgspec.Struct, frozen=True):
-    """Counts are products. A missed one is late, undelivered or dropped."""
+    """Counts are products. A missed one is late, undelivered, incomplete or dropped."""
 
     seed: int
     digest: str
@@ -53,7 +53,7 @@ class OptionResult(msgspec.Struct, frozen=True):
 
     name: str
     rank: int
-    ranks_below: str | None  # an option of the previous rank that beats it
+    ranks_below: str | None  # an option of the previous rank that beats it, if any
     decided_by: str | None  # "cost" or "latency"
     changes: str
     dropped_count: int

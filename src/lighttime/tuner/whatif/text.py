@@ -40,6 +40,30 @@ def _format_higher_cost_count(option: OptionResult) -> str:
     )
 
 
+def _describe_rank(summary: WhatIfSummary, option: OptionResult) -> str:
+    if option.ranks_below:
+        return f"{option.ranks_below}, by {option.decided_by}"
+    peer = next(item for item in summary.options if item.rank == option.rank)
+    if option.compute_mean("cost") > peer.compute_mean("cost"):
+        return f"undecided; costs more than {peer.name} on average"
+    return ""
+
+
+def _describe_undecided(summary: WhatIfSummary) -> str:
+    """Name the costliest option whose rank is not worse than that of a cheaper one."""
+    options = [item for item in summary.options[1:] if not item.ranks_below]
+    option = max(options, key=lambda item: item.cost_difference.mean, default=None)
+    if not (option and option.cost_difference.mean > 0):
+        return ""
+    first = summary.options[0]
+    return (
+        f" {option.name} has a mean cost of {option.compute_mean('cost'):.3g}, against "
+        f"{first.compute_mean('cost'):.3g} for {first.name}, and costs more in "
+        f"{option.cost_difference.higher_count:,} of {format_count(len(first.samples), 'sample')}. "
+        "That does not decide its rank; repeat the command with more --seeds."
+    )
+
+
 def tabulate_options(summary: WhatIfSummary) -> TextTable:
     def format_row(option: OptionResult) -> list[str]:
         on_time_size = summary.offered_bytes - option.compute_mean("missed_bytes")
@@ -57,7 +81,7 @@ def tabulate_options(summary: WhatIfSummary) -> TextTable:
             format_seconds(latency) if latency else NO_VALUE,
             format_difference(option.cost_difference),
             _format_higher_cost_count(option),
-            f"{option.ranks_below}, by {option.decided_by}" if option.ranks_below else "",
+            _describe_rank(summary, option),
         ]
 
     sample_count = len(summary.options[0].samples)
@@ -84,7 +108,8 @@ def describe_verdict(summary: WhatIfSummary) -> str:
     if others and summary.is_random and sample_count == 1:
         return "One sample cannot rank the options, because chance can explain any difference."
     if len(names) > 1:
-        return f"{join_names(names, _MAX_LISTED_COUNT)} tie for the first rank."
+        text = f"{join_names(names, _MAX_LISTED_COUNT)} tie for the first rank."
+        return text + _describe_undecided(summary)
     on_time_count = sum(not sample.missed_count for sample in first.samples)
     effect = (
         f"every product is on time in {on_time_count:,} of {format_count(sample_count, 'sample')}"
@@ -97,7 +122,8 @@ def describe_verdict(summary: WhatIfSummary) -> str:
     if not others:
         return f"{first.name}: {effect}."
     is_by_latency = others[0].decided_by == "latency"
-    return f"{first.name} is best{', by its latency' * is_by_latency}: {effect}."
+    text = f"{first.name} is best{', by its latency' * is_by_latency}: {effect}."
+    return text + _describe_undecided(summary)
 
 
 def format_summary(summary: WhatIfSummary) -> str:

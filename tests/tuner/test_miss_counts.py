@@ -1,0 +1,95 @@
+"""All commands count a miss as `run` does, and no rank contradicts the mean costs."""
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+import lighttime
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.report.commands import list_command_marks
+from lighttime.analysis.report.run_metrics import get_level
+from lighttime.analysis.summary import format_verdict
+from lighttime.replay.paired import Measures, rank_candidates
+from lighttime.replay.selection import select_best
+from lighttime.tuner.whatif.text import describe_verdict, tabulate_options
+from tests.support.station_plans import make_product, make_rows
+from tests.support.tuning import create_runner, make_relay_scenario
+from tests.support.whatif import compare_inline
+
+
+def run_virtually(scenario, directory, **keywords):
+    return lighttime.run_scenario(
+        scenario, directory, in_process=True, payload="virtual", **keywords
+    )
+
+
+def test_whatif_counts_lost_best_effort_bytes(tmp_path):
+    contacts = [row | {"loss": 0.1} for row in make_rows("orbiter", "moc", 1, 3, delay="10 s")]
+    flow = {"source": "orbiter", "destination": "moc", "size": "100 kB", "green_size": "50 kB"}
+    scenario = lighttime.build_scenario(contacts, flows=[flow | {"count": 4, "interval": "1 s"}])
+    result = compare_inline(scenario, [{"name": "keep"}], tmp_path / "out", at=None, seed_count=1)
+    (sample,) = result.options[0].samples
+    run = run_virtually(result.directory / "options/keep", tmp_path / "run", seed=sample.seed)
+    assert sample.missed_bytes == run.summary.green_missing_bytes > 0
+    assert sample.missed_count == result.options[0].at_risk_count > 0
+    assert result.volumes["mean_bytes"].sum() == run.summary.bytes.delivered
+    assert "every product is on time" not in describe_verdict(result.summary)
+
+
+def test_no_option_ranks_above_one_with_a_lower_mean_cost():
+    random = np.random.default_rng(0)
+    for _ in range(100):
+        costs = random.random((5, 1)) + 6 * (random.random((5, 20)) < random.random((5, 1)) ** 3)
+        ranks = rank_candidates([Measures(row, np.ones(20)) for row in costs], is_random=True)
+        assert [*ranks] == costs.mean(axis=1).argsort().tolist()
+
+
+def test_output_explains_the_rank_of_a_risky_option(tmp_path):
+    contacts = [
+        row for hour in (1, 2, 3, 4) for row in make_rows("orbiter", "moc", hour, hour + 0.5)
+    ]
+    products = [make_product(f"p{index}", 0.5, "10 kB") | {"flow": "a"} for index in range(50)]
+    scenario = lighttime.build_scenario(
+        contacts, submissions=products, error_model={"lost": 0.15}, seed=20, end="6 h"
+    )
+    options = [
+        {"name": "keep"},
+        {"name": "drop-one", "products": [{"name": "p0", "drop": True}]},
+        {"name": "one-pass", "cancel": [{"link": "orbiter<->moc", "start": "100 min"}]},
+    ]
+    summary = compare_inline(scenario, options, tmp_path, at=None, seed_count=12).summary
+    ranks = [(item.name, item.rank, item.ranks_below) for item in summary.options]
+    assert ranks == [("keep", 1, None), ("drop-one", 2, "keep"), ("one-pass", 2, None)]
+    assert "one-pass has a mean cost of " in describe_verdict(summary)
+    assert tabulate_options(summary).rows[2][-1].startswith("undecided; costs more than drop-one")
+
+
+def test_variance_does_not_keep_a_variant_among_the_best():
+    runner = create_runner(make_relay_scenario())
+    ((result,),) = runner.replay_changes("", [[]], [runner.model.own_sample])
+
+    def lose_products(count):
+        priorities = [
+            structs.replace(item, delivered_count=max(0, item.delivered_count - count))
+            for item in result.outcome.priorities
+        ]
+        return structs.replace(result.outcome, priorities=priorities)
+
+    counts = [0] * 12, [1] * 12, [30] * 3 + [0] * 9
+    assert select_best([[*map(lose_products, row)] for row in counts], is_random=True) == [0]
+
+
+@pytest.mark.parametrize("at", [None, "30 min"])
+def test_run_states_the_dropped_products(tmp_path, at):
+    products = [make_product("kept", 0, "1 kB"), make_product("dropped", 1, "40 kB")]
+    scenario = lighttime.build_scenario(make_rows("orbiter", "moc", 2, 3), submissions=products)
+    changed = lighttime.apply_changes(scenario, at, products=[{"name": "dropped", "drop": True}])
+    summary = run_virtually(changed, tmp_path / "run").summary
+    assert (summary.dropped_bundles, summary.dropped_bytes) == (1, 40_000)
+    assert format_verdict(summary).endswith(
+        "Every offered byte was delivered. NOT offered, because a change dropped them: "
+        "1 planned bundle (40 kB)."
+    )
+    assert get_level(summary) == "warning" and summary.is_on_time
+    (mark,) = list_command_marks(FinishedRun(tmp_path / "run"))
+    assert mark.text.endswith(": drop dropped")
