@@ -51,6 +51,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [handovers](handovers.md) | Partial custody and selective resending |
 | [history-check](history-check.md) | History check |
 | [hop-costs](hop-costs.md) | Hop costs, cost tables and bookings |
+| [hosts-file-changes](hosts-file-changes.md) | Changing a run's hosts |
 | [idle-quota-links](idle-quota-links.md) | A downlink that idled beside a backlog |
 | [incomplete-schedules](incomplete-schedules.md) | Cancelled rows, partial logs and changing ranges |
 | [independent-decoders](independent-decoders.md) | Wire formats and independent decoders |

@@ -14,7 +14,7 @@ from lighttime.store.watermark import Watermark, read_watermark
 from tests.client.test_send_recv import read_files
 from tests.support.cluster import TIMEOUT_S
 from tests.support.commands import capture_command
-from tests.support.held_files import write_held_files
+from tests.support.held_files import copy_as_original, write_held_files
 from tests.support.live_run import PLAN_END, start_live_run
 from tests.support.scenarios import make_bidirectional_contacts, make_fault, make_scenario
 from tests.support.stores import damage_payload, fail_reads
@@ -42,7 +42,7 @@ def stopped_run(tmp_path_factory):
 
 @pytest.fixture
 def directory(stopped_run, tmp_path):
-    return shutil.copytree(stopped_run[0], tmp_path / "run")
+    return copy_as_original(stopped_run[0], tmp_path / "run")
 
 
 @pytest.fixture
@@ -151,6 +151,36 @@ def test_zeroed_acknowledgement_file_is_named(stopped_run, directory, save_files
     assert (status, files) == (2, {}) and f"{path.name} is damaged" in output
     path.write_bytes(content)
     assert save_files("recv")[::2] == (0, {})
+
+
+@pytest.mark.parametrize("deletes_all", [False, True])
+@pytest.mark.parametrize("command", ["recv", "extract"])
+def test_missing_acknowledgement_file_is_named(
+    stopped_run, directory, save_files, command, deletes_all
+):
+    assert save_files("recv")[::2] == (0, stopped_run[1])
+    (path,) = directory.glob("acknowledged/*-bundles-*")
+    shutil.rmtree(path.parent) if deletes_all else path.unlink()
+    status, output, files = save_files(command)
+    assert (status, files) == (2, {}) and f"{path.name} is missing" in output
+    assert "delete" not in output.replace(str(directory), "")
+    path.parent.mkdir(exist_ok=True)
+    path.write_text("0")
+    assert save_files("recv")[::2] == (0, stopped_run[1])
+
+
+def test_copy_of_an_ended_run_serves_no_receiver(stopped_run, directory, save_files):
+    shutil.rmtree(directory)
+    shutil.copytree(stopped_run[0], directory)
+    status, output, files = save_files("recv")
+    assert (status, files) == (2, {}) and "may be a copy" in output
+    assert save_files("extract")[::2] == (0, CONTENTS)
+    shutil.rmtree(directory / "acknowledged")
+    assert "is missing" in save_files("recv")[1]
+    (directory / "acknowledged/1-bundles-1").write_text("0")
+    assert "may be a copy" in save_files("recv")[1]
+    (directory / "acknowledged/unknown").unlink()
+    assert save_files("recv")[::2] == (0, stopped_run[1])
 
 
 def test_empty_acknowledgement_file_of_an_earlier_release_is_no_damage(

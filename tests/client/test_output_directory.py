@@ -22,7 +22,7 @@ from lighttime.protocol.bp.header import list_header_fields
 from tests.client.test_send_recv import SimulatedKill, read_files
 from tests.support.cluster import TIMEOUT_S
 from tests.support.commands import capture_command, run_main
-from tests.support.held_files import write_held_files
+from tests.support.held_files import copy_as_original, write_held_files
 from tests.support.live_run import PLAN_END, start_live_run
 from tests.support.scenarios import make_bidirectional_contacts, make_scenario
 
@@ -229,7 +229,7 @@ def test_killed_recv_repeats_nothing_after_the_run_is_renamed(
     def kill_process(*_):
         raise SimulatedKill
 
-    directory = shutil.copytree(ended_directory, tmp_path / "run")
+    directory = copy_as_original(ended_directory, tmp_path / "run")
     options = ("--endpoint", "earth", "--out", tmp_path / "out")
     with monkeypatch.context() as patch, pytest.raises(SimulatedKill):
         patch.setattr(Receiver, "acknowledge", kill_process)

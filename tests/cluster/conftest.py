@@ -9,12 +9,20 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import Testbed, read_summary
 from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
+from tests.support.ssh_cluster import SshCluster
 
 
 @pytest.fixture
 def testbed(tmp_path):
     with Testbed(tmp_path) as testbed:
         yield testbed
+
+
+@pytest.fixture
+def ssh_cluster(testbed, monkeypatch):
+    cluster = SshCluster(testbed, monkeypatch)
+    yield cluster
+    cluster.shut_down()
 
 
 @pytest.fixture

@@ -23,7 +23,7 @@ from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.launch.status import get_run_status
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import is_process_alive
-from lighttime.cluster.local.result_files import list_result_files
+from lighttime.cluster.local.result_files import list_earlier_files, list_result_files
 from lighttime.cluster.manifest import RunError, read_manifest, update_manifest
 from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout
 from lighttime.cluster.remote import messages
@@ -319,6 +319,20 @@ def test_directory_whose_own_collection_was_interrupted_serves_receivers(
     assert read_files(tmp_path / "out") == CONTENTS
 
 
+def test_backup_from_during_the_collection_serves_no_receiver(held_run, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(SimulatedKill):
+        patch.setattr(messages, "receive_files", Mock(side_effect=SimulatedKill))
+        Launcher(held_run.directory).stop_run()
+    backup = shutil.copytree(held_run.directory, tmp_path / "backup")
+    options = ("--endpoint", "rover", "--out", tmp_path / "out")
+    held_run.run_command("resume")
+    held_run.run_command("recv", *options)
+    held_run.directory = backup
+    held_run.run_command("resume")
+    assert "may be a copy" in held_run.run_command("recv", *options, expected_status=2)
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
 def test_audit_of_a_stop_writes_nothing_into_a_replaced_directory(held_run, tmp_path, monkeypatch):
     directory, expected = held_run.directory, {}
 
@@ -487,11 +501,13 @@ def test_outdated_files_of_moved_nodes_replace_no_result(tmp_path, speed):
     moved_names = {"ledger/00001.parquet", "pcap/b,a.pcap", "logs/b.log", "held/00001.index"}
     for name in own_names | moved_names | {"control/active"}:
         (tmp_path / name).parent.mkdir(exist_ok=True)
-        (tmp_path / name).touch()
+        (tmp_path / name).write_text(name)
     state.assignment_path.write_bytes(msgspec.json.encode(Assignment(layout, 0)))
-    expected = own_names | {"held/00000.payload"} | ({"pcap/alpha/b,a.pcap"} if speed else set())
-    for _ in range(2):
-        assert {str(path.relative_to(tmp_path)) for path in list_result_files(state)} == expected
+    for paths, expected in (
+        (list_result_files(state), own_names | {"held/00000.payload"}),
+        (list_earlier_files(state, [0]), {"logs/b.log"} | ({"pcap/b,a.pcap"} if speed else set())),
+    ):
+        assert {str(path.relative_to(tmp_path)) for path in paths} == expected
 
 
 def test_file_that_shrinks_during_its_transfer_replaces_nothing(tmp_path):

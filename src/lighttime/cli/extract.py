@@ -3,6 +3,7 @@
 import contextlib
 import sys
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -13,11 +14,15 @@ from lighttime.cli.receiving import collect_held_bundles, describe_report, print
 from lighttime.client import Bundle
 from lighttime.client.conversion import Converter
 from lighttime.client.ended_mailbox import Identity
+from lighttime.client.held_bundles import is_export_readable
 from lighttime.client.inventory import Inventory
 from lighttime.client.output_directory import OutputDirectory
 from lighttime.cluster.launch.epoch_change import describe_missing_majority
-from lighttime.cluster.manifest import read_manifest
+from lighttime.cluster.launch.held_collection import fetch_held_bundles
+from lighttime.cluster.launch.status import poll_run
+from lighttime.cluster.manifest import Manifest, read_manifest
 from lighttime.plan.errors import InputError, group_messages
+from lighttime.plan.model import Node
 from lighttime.scenario.run_config_files import load_run_config
 
 
@@ -41,6 +46,45 @@ def save_submissions(
     return len(identities) - len(bundles) + print_saved(output.path, bundles, results)
 
 
+def describe_unended_run(run_directory: Path, manifest: Manifest) -> str:
+    """Say why the run cannot end by itself, or raise InputError if it can."""
+    failure = manifest.failure
+    if not failure:  # only a launcher copies a host's failure to `run.json`
+        latest, _, statuses = poll_run(run_directory)
+        failures = (status.failure for status in statuses if status.epoch == latest.layout.epoch)
+        failure = next(filter(None, failures), "")
+    consequence = "so a store may be outdated and bundles may be missing"
+    if failure:
+        return f"the run has failed, {consequence}: {failure}"
+    if problem := describe_missing_majority(run_directory, manifest):
+        return f"the run has not ended and cannot be verified, {consequence}: {problem}"
+    raise InputError(
+        f"{run_directory}: the run has not ended; end it with `lighttime stop`, or use "
+        "`lighttime recv`"
+    )
+
+
+def load_inventory(
+    resources: contextlib.ExitStack, run_directory: Path, manifest: Manifest, nodes: Sequence[Node]
+) -> Inventory:
+    """Only the exports of closed stores go to RUN/held; the others last until `resources` close."""
+    if not manifest.layout.hosts:
+        return Inventory(run_directory, nodes)
+    indexes = list(range(len(nodes)))
+    if manifest.closed_nodes:
+        collect_held_bundles(run_directory, indexes)
+        indexes = [node for node in indexes if not is_export_readable(run_directory, node)]
+        if not indexes:
+            return Inventory(run_directory, nodes)
+    temporary = tempfile.TemporaryDirectory(prefix="extract-", dir=run_directory)
+    directory = Path(resources.enter_context(temporary))
+    if not manifest.closed_nodes:
+        collect_held_bundles(run_directory, indexes, directory)
+        return Inventory(directory, nodes)
+    fetch_held_bundles(run_directory, indexes, directory)  # the hosts' errors are printed above
+    return Inventory(run_directory, nodes, directory)
+
+
 def extract_command(
     run_directory: RunArgument,
     output_directory: Annotated[
@@ -49,24 +93,12 @@ def extract_command(
 ) -> None:
     """Save the client bundles that an ended or failed run holds, and print its unread reports."""
     manifest = read_manifest(run_directory)
-    failure = ""
-    if not manifest.closed_nodes:
-        failure = manifest.failure or describe_missing_majority(run_directory, manifest)
-    if not manifest.closed_nodes and not failure:
-        raise InputError(
-            f"{run_directory}: the run has not ended; end it with `lighttime stop`, or use "
-            "`lighttime recv`"
-        )
+    reason = "" if manifest.closed_nodes else describe_unended_run(run_directory, manifest)
     run_config = load_run_config(run_directory / "input")
     nodes = [] if run_config.speed is None else run_config.plan.nodes  # unpaced: no clients
     converter = Converter(run_config)
     with contextlib.ExitStack() as resources:
-        directory = run_directory
-        if manifest.layout.hosts and not manifest.closed_nodes:
-            temporary = tempfile.TemporaryDirectory(prefix="extract-", dir=run_directory)
-            directory = Path(resources.enter_context(temporary))
-        collect_held_bundles(run_directory, range(len(nodes)), directory)
-        inventory = Inventory(directory, nodes)
+        inventory = load_inventory(resources, run_directory, manifest, nodes)
         if nodes and len(inventory.problems) == len(nodes):
             raise InputError(*group_messages(inventory.problems))
         mailbox_name = f"{manifest.layout.run_id}/extract"
@@ -82,10 +114,9 @@ def extract_command(
     problems = inventory.problems + (inventory.outdated_stores if manifest.closed_nodes else [])
     for problem in group_messages(problems):
         print(f"error: {problem}", file=sys.stderr)
-    if not manifest.closed_nodes:
-        message = "the run has failed, so a store may be outdated and bundles may be missing"
-        print(f"error: {message}: {failure}", file=sys.stderr)
-    if unsaved_count or problems or not manifest.closed_nodes:
+    if reason:
+        print(f"error: {reason}", file=sys.stderr)
+    if unsaved_count or problems or reason:
         raise typer.Exit(1)
     if not inventory.submissions and not inventory.reports:
         print(f"{run_directory} holds no client bundle and no unread report.")

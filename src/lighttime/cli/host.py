@@ -1,5 +1,7 @@
 """`lighttime host`."""
 
+import glob
+import ipaddress
 import logging
 import os
 import signal
@@ -34,10 +36,37 @@ def _load_key(key_file: Path | None, numeric_address: str) -> bytes:
     return read_key(key_file or ensure_user_key())
 
 
-def _get_default_directory(address: str, port: int) -> Path:
-    """The machine's name separates hosts that share a home directory."""
+def _share_listener(address: str, numeric_address: str) -> bool:
+    """Return whether a daemon on `address` answers where one on `numeric_address` does."""
+    try:
+        first, second = map(ipaddress.ip_address, (resolve_address(address), numeric_address))
+    except (OSError, ValueError):
+        return False
+    return first == second or first.is_unspecified or second.is_unspecified
+
+
+def _get_default_directory(address: str, numeric_address: str, port: int) -> Path:
+    """The machine's name separates hosts that share a home directory.
+
+    Another form of the address, such as a host name, selects the directory that already exists.
+    """
     state_directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
-    return state_directory / "lighttime" / f"{os.uname().nodename}-{address}-{port}"
+    prefix, suffix = f"{os.uname().nodename}-", f"-{port}"
+    directory = state_directory / "lighttime" / f"{prefix}{address}{suffix}"
+    if directory.exists():
+        return directory
+    existing = [
+        path
+        for path in sorted(directory.parent.glob(f"{glob.escape(prefix)}*{suffix}"))
+        if _share_listener(path.name[len(prefix) : -len(suffix)], numeric_address)
+        and any(path.glob("runs/*/input"))
+    ]
+    if len(existing) > 1:
+        raise InputError(
+            f"{' and '.join(map(str, existing))} have runs of a daemon on {address} port {port}; "
+            "choose one with --directory, or with `directory` in the hosts file"
+        )
+    return existing[0] if existing else directory
 
 
 def _detach_process(log_path: Path) -> None:
@@ -69,6 +98,8 @@ def host_command(
     exit_when_idle: Annotated[
         bool, typer.Option("--exit-when-idle", help="Exit when no run or launcher is left.")
     ] = False,
+    # For OpenSSH: the command that starts a daemon must not continue the runs of others.
+    no_rejoin: Annotated[bool, typer.Option("--no-rejoin", hidden=True)] = False,
 ) -> None:
     """Serve this machine to runs and tuner trials on several hosts."""
     enable_stack_dumps()
@@ -78,7 +109,8 @@ def host_command(
         key = _load_key(key_file, numeric_address)
         listener = create_listener((numeric_address, port))
         port = listener.getsockname()[1]
-        directory = (directory or _get_default_directory(address, port)).expanduser().absolute()
+        directory = directory or _get_default_directory(address, numeric_address, port)
+        directory = directory.expanduser().absolute()
         create_directory(directory, 0o700)
         if not ProcessLock(directory / "daemon.lock").acquire():
             raise InputError(f"{directory}: another `lighttime host` uses this directory")
@@ -93,4 +125,4 @@ def host_command(
     raise_soft_limits()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     daemon = HostDaemon(listener, directory, key, "lighttime.tuner.trials.remote_worker")
-    daemon.serve_connections(exit_when_idle=exit_when_idle)
+    daemon.serve_connections(exit_when_idle=exit_when_idle, rejoins_runs=not no_rejoin)

@@ -48,7 +48,7 @@ def collect_held_bundles(
 ) -> None:
     """Fetch the files of `nodes` that are missing or damaged in RUN/held, or print a warning.
 
-    For a failed run, whose stores may change again, pass an empty `directory` to fetch them to.
+    For stores that may be outdated or may change again, pass an empty `directory` to fetch them to.
     """
     if (run_directory / "nodes").exists():
         return

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
 
-from lighttime.client.endpoints import ACKNOWLEDGED_DIRECTORY_NAME, UNKNOWN_MARKER_NAME
+from lighttime.client.acknowledgements import Acknowledgements
 from lighttime.client.errors import EndpointBusyError
 from lighttime.client.held_bundles import (
     DamagedExportError,
@@ -19,14 +19,12 @@ from lighttime.client.held_bundles import (
 )
 from lighttime.emulator.client_protocol import MailboxKind
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
-from lighttime.migrations.acknowledgements import may_have_empty_files, migrate_acknowledgements
 from lighttime.plan.errors import InputError
-from lighttime.plan.file_system import attribute_errors, replace_file
+from lighttime.plan.file_system import attribute_errors
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.mailbox import Mailbox, find_repeated_submission, register_external_bundle
 from lighttime.protocol.ranges import find_present
 from lighttime.scenario.run_config_files import load_run_config
-from lighttime.store.file_io import create_directory
 
 Identity = tuple[int, int]  # the stream and the sequence number of a submission
 
@@ -34,21 +32,6 @@ Identity = tuple[int, int]  # the stream and the sequence number of a submission
 def _get_key(copy: HeldCopy) -> tuple[int, int, int]:
     """Return what all copies of a fragment have in common."""
     return copy.header.stream, copy.sequence, copy.header.offset
-
-
-def _create_number_file(path: Path) -> None:
-    """Unless `path` exists, create it atomically with the number 0, so that it is never empty."""
-    create_directory(path.parent)
-    directory_fd = os.open(path.parent, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        fcntl.flock(directory_fd, fcntl.LOCK_EX)
-        migrate_acknowledgements(path.parent)
-        if not path.exists():
-            with replace_file(path) as temporary_path:
-                temporary_path.write_bytes(b"0\n")
-        os.fsync(directory_fd)
-    finally:
-        os.close(directory_fd)
 
 
 class EndedNode(MailboxReader):
@@ -59,7 +42,7 @@ class EndedNode(MailboxReader):
     ) -> None:
         self.held = held or load_held_bundles(run_directory, node, node_name)
         self._run_directory = run_directory
-        self._directory = run_directory / ACKNOWLEDGED_DIRECTORY_NAME
+        self._acknowledgements = Acknowledgements(run_directory)
         self._node = node
         self._node_name = node_name
         self._journal = Journal(self.held.index.mailbox_values)
@@ -102,8 +85,9 @@ class EndedNode(MailboxReader):
 
     def lock_mailbox(self, kind: MailboxKind, service: int) -> None:
         """Become the only receiver of a mailbox, until `close`."""
-        path = self._directory / f"{self._node}-{kind}-{service}"
-        _create_number_file(path)
+        path = self._acknowledgements.create_file(f"{self._node}-{kind}-{service}")
+        if not path.exists():
+            self.remove_acknowledged(kind, service)  # raises InputError
         self._locked_fd = os.open(path, os.O_RDWR)
         try:
             fcntl.flock(self._locked_fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -117,31 +101,20 @@ class EndedNode(MailboxReader):
         except InputError:
             self.close()
             raise
-        mailbox, marker_path = (
-            self.get_mailbox(kind, service),
-            self._directory / UNKNOWN_MARKER_NAME,
-        )
+        mailbox, marker_path = self.get_mailbox(kind, service), self._acknowledgements.marker_path
         if marker_path.exists() and mailbox.get_last_number() > mailbox.get_acknowledged_number():
             self.close()
             raise InputError(
-                "another run directory may have collected this run first, and only it records "
-                f"which {kind} of {self._node_name}:{service} were acknowledged since the run's "
-                "end. `lighttime extract` saves all of them; to receive them here, delete "
-                f"{marker_path}"
+                "this run directory may be a copy, or another may have collected this run first, "
+                f"and only that one records which {kind} of {self._node_name}:{service} were "
+                "acknowledged since the run's end. `lighttime extract` saves all of them; to "
+                f"receive them here, delete {marker_path}"
             )
 
     def remove_acknowledged(self, kind: MailboxKind, service: int) -> list[tuple[int, ...]]:
         """Remove and return the entries that receivers have acknowledged since the run's end."""
-        path = self._directory / f"{self._node}-{kind}-{service}"
-        try:
-            default = b"0" if may_have_empty_files(self._directory) else b""
-            number = int(path.read_bytes() or default) if path.exists() else 0
-        except ValueError:
-            raise InputError(
-                f"{path} is damaged, so it is unknown which {kind} of {self._node_name}:{service} "
-                "were acknowledged since the run's end. Write the last acknowledged number to the "
-                "file, or delete it to get the acknowledged ones again"
-            ) from None
+        name, subject = f"{self._node}-{kind}-{service}", f"{kind} of {self._node_name}:{service}"
+        number = self._acknowledgements.read_number(name, subject)
         return self.get_mailbox(kind, service).acknowledge(number)
 
     def list_services(self, kind: MailboxKind) -> list[int]:
@@ -162,7 +135,7 @@ class EndedNode(MailboxReader):
     def acknowledge_entries(self, kind: MailboxKind, service: int, number: int) -> None:
         mailbox = self.get_mailbox(kind, service)
         if number > mailbox.get_acknowledged_number():
-            with attribute_errors(self._directory):
+            with attribute_errors(self._acknowledgements.directory):
                 os.pwrite(self._locked_fd, b"%19d\n" % number, 0)
                 os.fsync(self._locked_fd)
             mailbox.acknowledge(number)

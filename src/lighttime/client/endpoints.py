@@ -19,9 +19,6 @@ from lighttime.transport.sockets import HANDSHAKE_TIMEOUT_SECONDS, connect_socke
 
 ENDPOINTS_FILE_NAME: Final = "endpoints.json"
 MANIFEST_FILE_NAME: Final = "run.json"
-# Has one file per mailbox, with the last number acknowledged since the run's end.
-ACKNOWLEDGED_DIRECTORY_NAME: Final = "acknowledged"
-UNKNOWN_MARKER_NAME: Final = "unknown"  # exists there if another run directory has those files
 
 # The node's last known host is tried alone for this long, and then beside the other hosts.
 _HEAD_START_SECONDS: Final = 0.25

@@ -244,6 +244,15 @@ def describe_export_damage(run_directory: Path, node: int) -> str:
     return ""
 
 
+def is_export_readable(run_directory: Path, node: int) -> bool:
+    """Return whether the index of `node` is intact; its payloads may not be."""
+    try:
+        _read_export(run_directory, node)
+    except (DamagedExportError, OSError):
+        return False
+    return True
+
+
 def lacks_payloads(run_directory: Path, node: int, *, ignores_damaged: bool) -> bool:
     """Return whether the export of `node` is valid, and omits a damaged or unreadable payload."""
     try:

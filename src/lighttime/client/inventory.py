@@ -15,6 +15,7 @@ from lighttime.client.held_bundles import (
     HeldCopy,
     HeldIndex,
     UnreadablePayloadError,
+    get_index_path,
     load_held_bundles,
 )
 from lighttime.emulator.client_protocol import BundleEntry, MailboxKind, ReportEntry
@@ -31,9 +32,14 @@ class Inventory:
 
     `problems` describes the nodes whose stores cannot be read; they count as empty.
     `outdated_stores` describes those that were read, but lack their node's last commit.
+    `fallback_directory` has the exports of stores that may not have been closed, which replace
+    the missing or damaged ones of `run_directory`.
     """
 
-    def __init__(self, run_directory: Path, nodes: Sequence[Node]) -> None:
+    def __init__(
+        self, run_directory: Path, nodes: Sequence[Node], fallback_directory: Path | None = None
+    ) -> None:
+        self._fallback_directory = fallback_directory
         self.problems: list[str] = []
         self.outdated_stores: list[str] = []
         self._nodes = [self._open_node(run_directory, i, node.name) for i, node in enumerate(nodes)]
@@ -95,8 +101,15 @@ class Inventory:
             yield payload
 
     def _open_node(self, run_directory: Path, node: int, node_name: str) -> EndedNode:
+        directory = run_directory
+        if self._fallback_directory and get_index_path(self._fallback_directory, node).exists():
+            directory = self._fallback_directory
+            self.outdated_stores.append(
+                f"no host has the closed store of node {node_name}, so an outdated copy was read; "
+                "bundles may be missing, or may have been received before"
+            )
         try:
-            held = load_held_bundles(run_directory, node, node_name, accepts_outdated=True)
+            held = load_held_bundles(directory, node, node_name, accepts_outdated=True)
         except InputError as error:
             self.problems += error.problems
             held = HeldBundles(HeldIndex(0, {}, {}, []), run_directory)

@@ -26,6 +26,7 @@ class HostStatus(msgspec.Struct):
     missing_voters: list[str] = []  # without which it cannot confirm `epoch` and start its nodes
     host_name: str = ""  # in its assignment
     daemon_id: str = ""  # random, for each daemon process
+    directory: str = ""  # the daemon's `RunRegistry.reported_directory`
     nodes: list[NodeStatus] = []
     is_active: bool = False  # its nodes should be running
     has_supervisor: bool = False

@@ -112,11 +112,14 @@ class Deployment:
 
         self.map_hosts(notify_host)
 
-    def remove_run(self) -> None:
-        """Delete the run's files on the daemons that answer."""
-        self.notify_hosts(
-            lambda _, host: host.remove_run() if isinstance(host, RemoteHost) else None
-        )
+    def remove_run(self, kept_names: Sequence[str] = ()) -> None:
+        """Delete the run's files on the daemons that answer, except on the hosts `kept_names`."""
+
+        def remove_run(_: int, host: Host) -> None:
+            if isinstance(host, RemoteHost) and host.entry.name not in kept_names:
+                host.remove_run()
+
+        self.notify_hosts(remove_run)
 
     def poll_hosts(self, *, inspect_processes: bool = False) -> list[HostStatus]:
         def poll_host(index: int, host: Host) -> HostStatus:

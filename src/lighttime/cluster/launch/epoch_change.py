@@ -20,6 +20,12 @@ from lighttime.cluster.launch.deployment import (
 )
 from lighttime.cluster.launch.epoch_proposal import EpochProposal, OutdatedStoreError
 from lighttime.cluster.launch.failover_follower import read_latest_manifest
+from lighttime.cluster.launch.hosts_change import (
+    add_mirrors,
+    has_other_weights,
+    needs_mirrors,
+    needs_new_epoch,
+)
 from lighttime.cluster.launch.provisioning import (
     has_damaged_input,
     identify_epoch,
@@ -157,18 +163,23 @@ class _Proposal(EpochProposal):
     def _plan_layout(
         self, inventories: list[HostInventory], required_epoch: int, *, is_forced: bool
     ) -> Layout:
-        """If an added host would get no node, place all nodes as a new run would."""
-        layout = self._layout
+        """If the weights differ or an added host gets no node, place them as a new run would."""
+        layout, hosts_file = self._layout, self._hosts_file
         planned = super()._plan_layout(inventories, required_epoch, is_forced=is_forced)
-        if self._has_placed_nodes or not (self._hosts_file and can_move_nodes(layout)):
+        if hosts_file is None:
             return planned
-        used_names = {host.name for host in layout.hosts}
+        if not planned.mirror_hosts and needs_mirrors(layout, hosts_file):
+            planned = add_mirrors(layout, planned)
+        if self._has_placed_nodes or not can_move_nodes(planned):
+            return planned
+        used_names = {host.name for host in layout.hosts if not host.voter_only}
         used_names.update(map(planned.get_host_name, planned.node_hosts))
-        if all(host.name in used_names for host in self._hosts_file.list_workers()):
+        is_unused = any(host.name not in used_names for host in hosts_file.list_workers())
+        if not (is_unused or has_other_weights(layout, hosts_file)):
             return planned
-        home_hosts = place_on_hosts(self._run_directory / "input", self._hosts_file)
+        home_hosts = place_on_hosts(self._run_directory / "input", hosts_file)
         self._layout, self._has_placed_nodes = replace(layout, home_hosts=home_hosts), True
-        return super()._plan_layout(inventories, required_epoch, is_forced=is_forced)
+        return self._plan_layout(inventories, required_epoch, is_forced=is_forced)
 
     def _find_required_epoch(self, inventories: list[HostInventory]) -> int:
         manifest, layout, survey = self._manifest, self._layout, self._survey
@@ -243,6 +254,7 @@ class _Attempt:
             self._update_manifest(is_stopping=True)
         if self._is_epoch_intact(statuses) and not lacks_majority:
             changes = {"is_deployed": True, "failure": ""} if layout.base_epoch_id else {}
+            layout = restore_launcher_keys(layout, [*layout.list_copy_holders(), *self._hosts])
             return self._update_manifest(layout=layout, **changes)
         proposal = _Proposal(
             self._run_directory,
@@ -278,7 +290,7 @@ class _Attempt:
             raise InputError(
                 f"{self._run_directory}: {problem or describe_outdated_directory(layout)}"
             )
-        layout = restore_launcher_keys(layout, [*manifest.layout.list_copy_holders(), *self._hosts])
+        layout = restore_launcher_keys(layout, [*self._hosts, *manifest.layout.list_copy_holders()])
         is_deployed = not (is_own or layout.base_epoch_id)
         self.manifest = replace(manifest, layout=layout, is_deployed=is_deployed)
 
@@ -314,11 +326,13 @@ class _Attempt:
 
     def _is_epoch_intact(self, statuses: list[HostStatus]) -> bool:
         manifest, hosts_file = self.manifest, self._hosts_file
-        identities = {host.get_identity() for host in manifest.layout.hosts}
+        layout = manifest.layout
+        identities = {host.get_identity() for host in layout.hosts}
         return (
-            {host.get_identity() for host in self._hosts} == identities
+            {host.get_identity() for host in self._hosts} == identities  # even after a failover
+            and not (hosts_file and needs_new_epoch(layout, hosts_file))
+            and not (layout.has_voters() and manifest.copied_epoch >= layout.epoch)
             and _is_same_key(self._key_file, manifest.key_file)
-            and (not hosts_file or hosts_file.failover_timeout == manifest.layout.failover_timeout)
             and not manifest.failure
             and can_continue_epoch(manifest.layout, statuses)
             and not any(self._deployment.map_hosts(lambda _, host: has_damaged_input(host)))

@@ -20,11 +20,17 @@ from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import DiskFullTimeoutError, retry_on_full_disk
 from lighttime.cluster.launch import provisioning
 from lighttime.cluster.launch.deployment import Deployment
+from lighttime.cluster.launch.earlier_files import (
+    describe_uncollected_hosts,
+    remove_collected_files,
+)
 from lighttime.cluster.launch.epoch_change import renew_epoch
 from lighttime.cluster.launch.failover_follower import read_latest_manifest, record_failover
+from lighttime.cluster.launch.hosts_change import check_mirror_key, describe_unmoved_nodes
 from lighttime.cluster.launch.interrupts import request_stop_on_signal
 from lighttime.cluster.launch.monitor import MissingHostsError, Monitor, StatusCallback
 from lighttime.cluster.launch.partial_results import audit_partial_results
+from lighttime.cluster.launch.run_daemons import RunDaemons, record_host_directories
 from lighttime.cluster.launch.run_recovery import describe_run, fetch_run
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState
@@ -112,7 +118,14 @@ class Launcher:
             origin = provisioning.create_origin(self.run_directory, start_time)
             manifest = provisioning.create_manifest(run_config, layout, origin, hosts_file)
             manifest = msgspec.structs.replace(
-                manifest, in_process=in_process, job_count=job_count and int(job_count)
+                manifest,
+                in_process=in_process,
+                job_count=job_count and int(job_count),
+                host_directories={
+                    host.name: machine.directory
+                    for host, machine in zip(layout.hosts, machines, strict=False)
+                    if machine.directory
+                },
             )
             self._create_run_directory(resources, run_config, manifest)
             del run_config, model  # hundreds of megabytes, which the run reads from disk
@@ -198,14 +211,14 @@ class Launcher:
         with contextlib.ExitStack() as resources:
 
             def renew_manifest(directory: Path, manifest: Manifest) -> Manifest:
-                next_hosts = hosts_file
                 if hosts_file:
-                    key = read_key(hosts_file.key_file)
-                    provisioning.hold_daemons(resources, hosts_file.hosts, key)
+                    manifest = self._renew_on_listed_hosts(
+                        resources, directory, manifest, hosts_file, force
+                    )
                 elif manifest.layout.hosts:
-                    manifest = record_failover(directory, manifest, read_latest_manifest(manifest))
-                    next_hosts = provisioning.hold_recorded_daemons(resources, directory, manifest)
-                manifest = renew_epoch(directory, manifest, next_hosts, force=force)
+                    manifest = self._renew_on_recorded_hosts(resources, directory, manifest, force)
+                else:
+                    manifest = renew_epoch(directory, manifest, None, force=force)
                 if manifest.layout.is_forced:
                     self.on_warning(
                         f"{self.run_directory}: `resume --force` has continued the run, so bundles "
@@ -215,6 +228,44 @@ class Launcher:
 
             self._announce_launcher(resources, self.run_directory)
             self._complete_run(resources, renew_manifest)
+
+    def _renew_on_listed_hosts(
+        self,
+        resources: contextlib.ExitStack,
+        directory: Path,
+        manifest: Manifest,
+        hosts_file: HostsFile,
+        force: bool,
+    ) -> Manifest:
+        previous, key = manifest.layout, read_key(hosts_file.key_file)
+        check_mirror_key(previous, hosts_file)
+        daemons = RunDaemons(resources, manifest, hosts_file.hosts, key, is_from_file=True)
+        raise_problems(list(daemons.problems.values()))
+        daemons.check_directories()
+        if not force:
+            daemons.check_copies()
+        manifest = renew_epoch(directory, daemons.rejoin_run(directory), hosts_file, force=force)
+        if notice := describe_unmoved_nodes(previous, manifest.layout, hosts_file):
+            self.on_warning(f"{self.run_directory}: {notice}")
+        return record_host_directories(directory, manifest, daemons.paths)
+
+    def _renew_on_recorded_hosts(
+        self, resources: contextlib.ExitStack, directory: Path, manifest: Manifest, force: bool
+    ) -> Manifest:
+        """The daemon of a host that a failover has removed is started too, so that it rejoins."""
+        key = read_key(Path(manifest.key_file))
+        daemons = RunDaemons(resources, manifest, manifest.layout.list_members(), key)
+        if not force:
+            daemons.check_copies()
+        manifest = daemons.rejoin_run(directory)
+        hosts = [daemon.entry for daemon in daemons.daemons.values()]
+        manifest = record_failover(directory, manifest, read_latest_manifest(manifest, hosts))
+        for host in [] if manifest.is_stopping else manifest.layout.lost_hosts:
+            if problem := daemons.problems.get(host.name):
+                self.on_warning(f"a failover has removed {problem}")
+        hosts_file = provisioning.select_recorded_hosts(directory, manifest, daemons.problems)
+        manifest = renew_epoch(directory, manifest, hosts_file, force=force)
+        return record_host_directories(directory, manifest, daemons.paths)
 
     @property
     def is_stop_requested(self) -> bool:
@@ -260,13 +311,10 @@ class Launcher:
             path, endpoints = directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True)
             retry_on_full_disk(directory, partial(write_record, path, endpoints))
             are_stores_unneeded = self._audit_run(directory)
+        for notice in describe_uncollected_hosts(manifest):
+            self.on_warning(notice)
         if are_stores_unneeded and monitor is not None:
-            monitor.deployment.remove_run()
-            if lost_hosts := manifest.layout.lost_hosts:
-                layout = msgspec.structs.replace(manifest.layout, hosts=lost_hosts)
-                key = read_key(Path(manifest.key_file))
-                with contextlib.closing(Deployment.connect(layout, key)) as deployment:
-                    deployment.remove_run()
+            remove_collected_files(self._read_manifest(), monitor.deployment)
 
     def _deploy_run(
         self, directory: Path, renew_manifest: Callable[[Path, Manifest], Manifest]

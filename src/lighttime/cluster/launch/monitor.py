@@ -9,12 +9,12 @@ from pathlib import Path
 from threading import Event
 from typing import Final
 
-from lighttime.client.endpoints import ACKNOWLEDGED_DIRECTORY_NAME, UNKNOWN_MARKER_NAME
+from lighttime.client.acknowledgements import Acknowledgements
 from lighttime.cluster.consensus.voter import Read
-from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
+from lighttime.cluster.launch.earlier_files import collect_removed_hosts, preserve_downloads
 from lighttime.cluster.launch.epoch_change import has_partial_service, renew_epoch
 from lighttime.cluster.launch.failover import Failover
 from lighttime.cluster.launch.failover_follower import (
@@ -24,6 +24,7 @@ from lighttime.cluster.launch.failover_follower import (
     record_failover,
 )
 from lighttime.cluster.launch.provisioning import confirm_for_daemons, deploy_run
+from lighttime.cluster.launch.run_daemons import record_host_directories
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.command_log import record_commands
@@ -48,7 +49,6 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree
 from lighttime.plan.units import format_count
 from lighttime.scenario.commands import read_commands
-from lighttime.store.file_io import create_directory
 from lighttime.transport.cluster_key import read_key
 from lighttime.transport.retry_log import RetryLog
 
@@ -179,6 +179,7 @@ class Monitor:
             manifest = update_manifest(directory, layout.epoch, self._run_id, is_deployed=True)
         if manifest.layout.epoch != layout.epoch:
             return False
+        self._record_moved_hosts(directory, manifest, statuses)
         self._direct_hosts(directory, manifest, statuses)
         self._end_abandoned_holds(directory, manifest, statuses)
         self._reopen_hosts(directory, statuses)
@@ -232,6 +233,15 @@ class Monitor:
         if not changes:
             return manifest
         return update_manifest(self._run_directory, None, self._run_id, **changes)
+
+    def _record_moved_hosts(
+        self, directory: Path, manifest: Manifest, statuses: list[HostStatus]
+    ) -> None:
+        """An operator may restart a daemon by hand, on a copy of its directory."""
+        epoch, recorded = manifest.layout.epoch, manifest.host_directories
+        paths = {s.host_name: s.directory for s in statuses if s.epoch == epoch and s.directory}
+        has_moved = any(recorded.get(name, path) != path for name, path in paths.items())
+        record_host_directories(directory, manifest, paths, epoch if has_moved else -1)
 
     def _direct_hosts(
         self, directory: Path, manifest: Manifest, statuses: list[HostStatus]
@@ -374,28 +384,39 @@ class Monitor:
         return self._poll_nodes() == nodes
 
     def _tolerate_idle_host(self, index: int) -> contextlib.AbstractContextManager[None]:
-        """A host without essential replicas has only logs, so the results do not wait for it."""
+        """A host without essential replicas has no ledger, so the results do not wait for it."""
         is_idle = index not in self.deployment.layout.list_essential_hosts()
         return contextlib.suppress(OSError, RunError) if is_idle else contextlib.nullcontext()
 
-    def _transfer_results(self, directory: Path) -> None:
+    def _transfer_results(self, directory: Path) -> list[str]:
+        """Return the names of the epoch's hosts that could not be collected."""
         layout = self.deployment.layout
         has_mailboxes = bool(layout.hosts) and layout.speed is not None
+        if layout.speed is not None:  # before `collector_id`, which a backup has too
+            Acknowledgements(directory).claim_directory()
         # Recorded first, so that no later launcher takes this export for another directory's.
         if has_mailboxes and not read_manifest(directory).collector_id:
             update_manifest(directory, collector_id=secrets.token_hex(8))
 
-        def collect_host(index: int, host: Host) -> None:
+        def collect_host(index: int, host: Host) -> bool:
             with self._tolerate_idle_host(index):
                 host.collect_results(directory)
+                if isinstance(host, RemoteHost) and layout.epoch:
+                    host.collect_earlier_files(directory, layout.get_nodes(index))
+                return True
+            return False
 
-        self.deployment.map_hosts(collect_host)
+        if layout.hosts:
+            preserve_downloads(directory, layout)
+        results = enumerate(self.deployment.map_hosts(collect_host))
+        names = [layout.get_host_name(index) for index, is_collected in results if not is_collected]
         if not layout.hosts:  # downloads are synced as they are written
             for name in RESULT_DIRECTORY_NAMES:
                 if (directory / name).exists():
                     sync_tree(directory / name)
         elif has_mailboxes:
             self._assign_collector(directory)
+        return names
 
     def _assign_collector(self, directory: Path) -> None:
         """Let only one run directory serve receivers, whose acknowledgements no host learns."""
@@ -408,16 +429,14 @@ class Monitor:
 
         # Concurrent launchers ask the hosts in the same order, so one of them succeeds.
         if any(has_other_collector(*item) for item in enumerate(self.deployment.hosts)):
-            path = directory / ACKNOWLEDGED_DIRECTORY_NAME / UNKNOWN_MARKER_NAME
-            create_directory(path.parent)
-            write_record(path, "another run directory collected first")
+            Acknowledgements(directory).claim_directory(has_other_collector=True)
 
     def _collect_results(self, directory: Path, nodes: list[NodeStatus]) -> bool:
         with hold_file_lock(get_lock_path(directory, "audit")):
             if read_manifest(self._run_directory, self._run_id).closed_nodes:
                 return True
             try:
-                retry_on_full_disk(directory, lambda: self._transfer_results(directory))
+                names = retry_on_full_disk(directory, lambda: self._transfer_results(directory))
             except (OSError, RunError) as error:
                 self._export_failure_count += isinstance(error, RunError)
                 can_retry = self._export_failure_count < _MAX_EXPORT_FAILURE_COUNT
@@ -437,7 +456,12 @@ class Monitor:
                     return False
                 raise RunError(f"cannot collect the results: {damage}")
             plan_time = min(node.plan_time for node in nodes)
+            names += collect_removed_hosts(directory, read_manifest(directory))
             update_manifest(
-                self._run_directory, run_id=self._run_id, closed_nodes=nodes, plan_time=plan_time
+                self._run_directory,
+                run_id=self._run_id,
+                closed_nodes=nodes,
+                plan_time=plan_time,
+                uncollected_hosts=names,
             )
         return True

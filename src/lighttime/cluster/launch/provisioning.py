@@ -39,7 +39,7 @@ from lighttime.cluster.placement.layout import (
 from lighttime.cluster.placement.mirrors import place_mirrored_nodes, place_second_mirrors
 from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.placement.witnesses import list_recording_witnesses
-from lighttime.cluster.remote.bootstrap import DaemonProblem, connect_daemons, reach_daemons
+from lighttime.cluster.remote.bootstrap import reach_daemons
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
 from lighttime.emulator.load_forecast import LoadForecast
@@ -78,19 +78,19 @@ def _can_attach_launcher(directory: Path, manifest: Manifest, key: bytes) -> boo
         return is_live and voters.survey_voters().has_majority()
 
 
-def hold_recorded_daemons(
-    resources: contextlib.ExitStack, directory: Path, manifest: Manifest
+def select_recorded_hosts(
+    directory: Path, manifest: Manifest, daemon_problems: dict[str, str]
 ) -> HostsFile | None:
-    """Hold the daemons of the manifest's epoch, and return None if the epoch can keep them.
+    """Return None if the manifest's epoch can keep its hosts. `daemon_problems` is by host name.
 
     An unpaced run that was not stopped omits those without nodes that do not answer.
     """
     layout, key = manifest.layout, read_key(Path(manifest.key_file))
-    clients = [
-        resources.enter_context(contextlib.closing(DaemonClient(h, key))) for h in layout.hosts
-    ]
-    results = enumerate(connect_daemons(clients, key))
-    problems = {index: item.message for index, item in results if isinstance(item, DaemonProblem)}
+    problems = {
+        index: daemon_problems[host.name]
+        for index, host in enumerate(layout.hosts)
+        if host.name in daemon_problems
+    }
     if problems and _can_attach_launcher(directory, manifest, key):
         names = ", ".join(map(layout.get_host_name, problems))
         raise SilentHostsError(f"no daemon answers on {names}; the others continue the run")

@@ -29,6 +29,7 @@ class Machine(msgspec.Struct, frozen=True):
     memory_bytes: int  # available
     disk_bytes: int  # free
     core_speed: float = 1.0  # from `measure_core_speed`
+    directory: str = ""  # a daemon's `RunRegistry.reported_directory`
 
 
 def raise_soft_limits() -> None:

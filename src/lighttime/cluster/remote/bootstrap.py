@@ -20,7 +20,7 @@ def build_ssh_command(entry: HostEntry) -> list[str]:
     """The daemon reads the key from its input, so that it is in no command line or remote file."""
     assert entry.ssh is not None
     arguments = ["host", "--address", entry.address, "--port", str(entry.port)]
-    arguments += ["--key-file", "-", "--detach", "--exit-when-idle"]
+    arguments += ["--key-file", "-", "--detach", "--exit-when-idle", "--no-rejoin"]
     if entry.directory is not None:
         arguments += ["--directory", entry.directory]
     # The remote shell starts in the home directory.
@@ -38,6 +38,8 @@ def _start_daemon(entry: HostEntry, key: bytes) -> None:
         raise RunError(f"host {entry.name}: cannot run ssh: {error}") from error
     if result.returncode:
         output = result.stderr.decode(errors="replace").strip()
+        if "--no-rejoin" in output:  # its usage error
+            output = "its lighttime is 0.5.0 or earlier; install the same one on all machines"
         raise RunError(f"host {entry.name}: starting its daemon through ssh failed: {output}")
 
 

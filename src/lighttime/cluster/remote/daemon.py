@@ -1,7 +1,8 @@
 """`lighttime host`: serves one machine to runs and tuner trials, on one TCP port.
 
 The daemon hands node and mirror connections to their processes, so it is not on the data path. A
-restarted daemon continues every active run in its directory, once it has confirmed the epoch.
+restarted daemon continues every active run in its directory, once it has confirmed the epoch. One
+that OpenSSH has started continues only the runs for which a launcher asks.
 """
 
 import contextlib
@@ -60,10 +61,13 @@ class HostDaemon:
         self._route_logs: dict[tuple[str, str], RetryLog] = {}  # of the routes that are failing
         self._idle_deadline = time.monotonic() + _FIRST_REQUEST_TIMEOUT_S
 
-    def serve_connections(self, *, exit_when_idle: bool) -> None:
+    def serve_connections(self, *, exit_when_idle: bool, rejoins_runs: bool = True) -> None:
         """Serve until interrupted; then kill the nodes, which the next daemon restarts."""
         self._listener.settimeout(_TICK_INTERVAL_S)
-        self._registry.rejoin_runs()
+        if rejoins_runs:
+            self._registry.rejoin_runs()
+        else:
+            self._registry.keep_runs_dormant()
         try:
             while not (exit_when_idle and self._is_idle()):
                 try:
@@ -103,12 +107,13 @@ class HostDaemon:
 
     def _serve_launcher(self, connection: BlockingConnection) -> None:
         connection.set_unacknowledged_timeout(_LAUNCHER_UNACKNOWLEDGED_TIMEOUT_S)
-        self._launcher_connections.add(connection)
+        connections = self._launcher_connections
         try:
-            self._request_server.serve_requests(connection)
+            self._request_server.serve_requests(connection, partial(connections.add, connection))
         finally:
-            self._idle_deadline = time.monotonic() + _IDLE_TIMEOUT_S
-            self._launcher_connections.remove(connection)
+            if connection in connections:
+                self._idle_deadline = time.monotonic() + _IDLE_TIMEOUT_S
+                connections.remove(connection)
 
     def _serve_route(self, stream: socket.socket, run_id: str, service: str) -> None:
         """Peers retry many times per second while `service` restarts, so errors are summarized."""
@@ -125,6 +130,8 @@ class HostDaemon:
         host = self._registry.find_run(run_id)
         if host is None:
             raise FileNotFoundError(f"{self._registry.directory} has no record of the run")
+        if self._registry.is_dormant(run_id):
+            raise ConnectionRefusedError("this daemon has not rejoined the run")
         runtime_directory = host.state.runtime_directory
         if not host.state.has_runtime_directory():  # raises if it is another user's
             raise FileNotFoundError(f"{runtime_directory} does not exist")

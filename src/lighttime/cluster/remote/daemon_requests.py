@@ -20,7 +20,11 @@ from lighttime.cluster.local.inventory import read_commit_extents, read_replica_
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.resources import describe_machine, measure_core_speed
-from lighttime.cluster.local.result_files import list_held_files, list_result_files
+from lighttime.cluster.local.result_files import (
+    list_earlier_files,
+    list_held_files,
+    list_result_files,
+)
 from lighttime.cluster.local.subprocesses import discard_process, spawn_module
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.commit_extents import CommitExtents
@@ -115,15 +119,32 @@ class RequestServer:
         self._registry = registry
         self._trial_server = trial_server
 
-    def serve_requests(self, connection: BlockingConnection) -> None:
-        """Answer requests until the connection ends, which raises OSError."""
+    def serve_requests(
+        self, connection: BlockingConnection, hold_daemon: Callable[[], None] = lambda: None
+    ) -> None:
+        """Answer requests until the connection ends, which raises OSError.
+
+        Each calls `hold_daemon` first, unless it is refused because its run is dormant.
+        """
         with ThreadPoolExecutor(1) as executor:
             session = _Session(connection, executor)
             try:
                 while True:
-                    self._serve_request(session, _REQUEST_DECODER.decode(connection.receive()))
+                    request = _REQUEST_DECODER.decode(connection.receive())
+                    if self._awaits_rejoin(request):
+                        session.send_reply(None, "its daemon continues the run only after `resume`")
+                    else:
+                        hold_daemon()
+                        self._serve_request(session, request)
             finally:
                 session.is_closed = True
+
+    def _awaits_rejoin(self, request: messages.AnyRequest) -> bool:
+        return (
+            isinstance(request, messages.RunRequest)
+            and not isinstance(request, messages.DormantRunRequest)
+            and self._registry.is_dormant(request.run_id)
+        )
 
     def _serve_request(self, session: _Session, request: messages.AnyRequest) -> None:
         match request:
@@ -145,6 +166,8 @@ class RequestServer:
                     messages.send_files(session.connection, directory, directory.iterdir())
             case messages.CollectLiveLedgers(run_id):
                 self._send_live_ledgers(session, run_id)
+            case messages.CollectEarlierFiles(run_id, current_nodes):
+                self._send_earlier_files(session, run_id, current_nodes)
             case (
                 messages.CollectResults(run_id)
                 | messages.CollectOpenLedgers(run_id)
@@ -161,7 +184,13 @@ class RequestServer:
         match request:
             case messages.DescribeMachine():
                 machine = describe_machine(self._registry.directory)
-                return msgspec.structs.replace(machine, core_speed=measure_core_speed())
+                return msgspec.structs.replace(
+                    machine,
+                    core_speed=measure_core_speed(),
+                    directory=self._registry.reported_directory,
+                )
+            case messages.RejoinRun(run_id):
+                self._registry.rejoin_dormant_run(run_id)
             case messages.ListRuns():
                 return self._registry.list_runs()
             case messages.GetStatus(run_id, inspect_processes):
@@ -237,7 +266,20 @@ class RequestServer:
                 return list_held_files(state, request.nodes)
             if isinstance(request, messages.CollectOpenLedgers):
                 return list(state.ledger_directory.glob("*.parquet"))
-            return state.write_end_of_run(partial(list_result_files, state))
+            return list_result_files(state)
+
+    def _send_earlier_files(
+        self, session: _Session, run_id: str, current_nodes: list[int] | None
+    ) -> None:
+        paths: list[Path] = []
+
+        def list_files() -> None:
+            if host := self._registry.find_run(run_id):
+                paths.extend(list_earlier_files(host.state, current_nodes))
+
+        if session.send_result(list_files):
+            directory = self._get_run(run_id).state.directory if paths else Path()
+            messages.send_files(session.connection, directory, paths)
 
     def _send_live_ledgers(self, session: _Session, run_id: str) -> None:
         with tempfile.TemporaryDirectory(prefix="lighttime-", ignore_cleanup_errors=True) as name:

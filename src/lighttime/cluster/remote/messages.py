@@ -23,12 +23,12 @@ from lighttime.store.payload_ranges import read_payload_ranges
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 11
+PROTOCOL_VERSION: Final = 12
 HEARTBEAT_INTERVAL_S: Final = 0.5
 TRIAL_RESULT_NAME: Final = "result"
 _CHUNK_SIZE: Final = 1 << 20
 _COMPRESSION_LEVEL: Final = 1
-_PRIVATE_DIRECTORY_NAMES: Final = ("held",)  # has clients' payloads
+_PRIVATE_DIRECTORY_NAMES: Final = ("held", "pcap")  # have clients' payloads
 
 
 @cache
@@ -76,6 +76,10 @@ class StoredRun(msgspec.Struct, frozen=True):
 
 class RunRequest(Request, frozen=True):
     run_id: RunId
+
+
+class RejoinRun(RunRequest, frozen=True):
+    """Continue the run, if the daemon was started without its runs."""
 
 
 class GetStatus(RunRequest, frozen=True):
@@ -177,6 +181,12 @@ class CollectResults(RunRequest, frozen=True):
     """Ledger, log and capture files follow the reply."""
 
 
+class CollectEarlierFiles(RunRequest, frozen=True):
+    """The files of `result_files.list_earlier_files` follow the reply."""
+
+    current_nodes: list[int] | None  # None if the host is not in the last epoch
+
+
 class CollectOpenLedgers(RunRequest, frozen=True):
     """The ledger files of the readable stores follow the reply. The nodes need not have closed."""
 
@@ -200,10 +210,15 @@ class RemoveRun(RunRequest, frozen=True):
 
 
 ExportRequest = CollectResults | CollectOpenLedgers | CollectHeldBundles
+# A daemon serves these for a run that it has not rejoined. To all others, it is as if down.
+DormantRunRequest = (
+    RejoinRun | DownloadInput | ListReplicas | CollectHeldBundles | CollectEarlierFiles | RemoveRun
+)
 AnyRequest = (
     DescribeMachine
     | RunTrial
     | ListRuns
+    | RejoinRun
     | GetStatus
     | AskVoter
     | ExchangeHeartbeat
@@ -225,6 +240,7 @@ AnyRequest = (
     | KillNodes
     | SuspendNodes
     | CollectResults
+    | CollectEarlierFiles
     | CollectOpenLedgers
     | CollectHeldBundles
     | AssignCollector
@@ -326,7 +342,9 @@ def receive_files(
             raise ProtocolError(f"unexpected file name {name!r}")
         path = rename(directory / name)
         if path.parent not in parents:
-            create_directory(path.parent, 0o700 if parts[0] in _PRIVATE_DIRECTORY_NAMES else 0o777)
+            if len(parts) > 1 and parts[0] in _PRIVATE_DIRECTORY_NAMES:
+                create_directory(directory / parts[0], 0o700)
+            create_directory(path.parent)
             parents.add(path.parent)
         _receive_file(connection, path, sync)
     if sync:

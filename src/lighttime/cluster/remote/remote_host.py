@@ -15,6 +15,7 @@ from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
 from lighttime.cluster.local.inventory import ReplicaVersion
 from lighttime.cluster.local.resources import Machine
+from lighttime.cluster.local.result_files import get_earlier_path
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
@@ -139,6 +140,9 @@ class RemoteHost(DaemonClient):
         super().__init__(entry, key)
         self._run_id = run_id
 
+    def rejoin_run(self) -> None:
+        self.send_request(messages.RejoinRun(self._run_id))
+
     def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
         request = messages.GetStatus(self._run_id, inspect_processes)
         reply = self.send_request(request, timeout=STATUS_TIMEOUT_S)
@@ -221,6 +225,18 @@ class RemoteHost(DaemonClient):
     def collect_results(self, run_directory: Path) -> None:
         self.send_request(messages.CollectResults(self._run_id))
         self.download_files(run_directory, RESULT_DIRECTORY_NAMES)
+
+    def collect_earlier_files(self, run_directory: Path, current_nodes: list[int] | None) -> None:
+        """Download the logs and captures of all but `current_nodes`; see `CollectEarlierFiles`."""
+
+        def qualify_path(path: Path) -> Path:
+            if path.suffix == ".txt" or len(path.relative_to(run_directory).parts) > 2:
+                return self._qualify_log_path(path)
+            return get_earlier_path(path, self.entry.name)
+
+        self.send_request(messages.CollectEarlierFiles(self._run_id, current_nodes))
+        with self._use_connection() as connection:
+            messages.receive_files(connection, run_directory, ("logs", "pcap"), qualify_path)
 
     def collect_open_ledgers(self, directory: Path) -> None:
         self.send_request(messages.CollectOpenLedgers(self._run_id))

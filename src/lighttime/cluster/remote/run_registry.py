@@ -85,6 +85,8 @@ class _DaemonSite:
 class RunRegistry:
     def __init__(self, directory: Path, key: bytes) -> None:
         self.directory = directory
+        # A launcher records it as text, so a path that is not valid UTF-8 is left out.
+        self.reported_directory = str(directory) if str(directory).isprintable() else ""
         self._runs_directory = directory / "runs"
         create_directory(self._runs_directory, 0o700)
         reclaim_versions(self._runs_directory)
@@ -94,6 +96,7 @@ class RunRegistry:
         self._closed = threading.Event()
         self._failovers: dict[str, Failover] = {}  # of the watched runs
         self._hosts: dict[str, VotingHost] = {}
+        self._dormant_run_ids: set[str] = set()
 
     def find_run(self, run_id: str) -> VotingHost | None:
         """An operator may restore, replace or delete a run's directory while the daemon runs."""
@@ -135,7 +138,7 @@ class RunRegistry:
         # Sampled after the probes, whose timeout would make `elapsed_time` stale.
         status = host.get_status(inspect_processes=inspect_processes)
         status.peer_errors = peer_errors
-        status.daemon_id = self._daemon_id
+        status.daemon_id, status.directory = self._daemon_id, self.reported_directory
         if known := host.get_known_layout(status.epoch):
             status.known_epoch, status.base_epoch_id = known.epoch, known.base_epoch_id
         if failover := self._failovers.get(run_id):
@@ -175,11 +178,27 @@ class RunRegistry:
 
     def rejoin_runs(self) -> None:
         for host in self._find_runs():
-            if host.is_watched():
-                with contextlib.suppress(InputError, OSError):  # the supervisor reports both
-                    host.kill_other_release()
-                    migrate_stop_file(host.state)
-                self.watch_run(host.state.run_id)
+            self._rejoin_run(host)
+
+    def keep_runs_dormant(self) -> None:
+        """In place of `rejoin_runs`: start no node and cast no vote for the existing runs."""
+        self._dormant_run_ids = {host.state.run_id for host in self._find_runs()}
+
+    def is_dormant(self, run_id: str) -> bool:
+        return run_id in self._dormant_run_ids
+
+    def rejoin_dormant_run(self, run_id: str) -> None:
+        if self.is_dormant(run_id) and (host := self.find_run(run_id)):
+            self._rejoin_run(host)
+
+    def _rejoin_run(self, host: VotingHost) -> None:
+        if is_watched := host.is_watched():
+            with contextlib.suppress(InputError, OSError):  # the supervisor reports both
+                host.kill_other_release()
+                migrate_stop_file(host.state)
+        self._dormant_run_ids.discard(host.state.run_id)
+        if is_watched:
+            self.watch_run(host.state.run_id)
 
     def watch_run(self, run_id: str) -> None:
         with self._lock:

@@ -1,5 +1,6 @@
 """A pcap file of LTP segments, each inside a UDP datagram (RFC 7122)."""
 
+import contextlib
 import os
 import struct
 from collections.abc import Iterable
@@ -66,7 +67,10 @@ class CaptureFile:
         self._addresses = b"".join(
             (FIRST_NODE_ADDRESS + node).packed for node in (source, destination)
         )
-        create_entry(path.parent, lambda path: path.mkdir(parents=True, exist_ok=True))
+        create_entry(path.parent, lambda path: path.mkdir(0o700, parents=True, exist_ok=True))
+        with contextlib.suppress(OSError):  # releases up to 0.5.0 let all users read the payloads
+            if is_synced:
+                path.parent.chmod(0o700)
         create_entry(path, Path.touch)
         size = _measure_complete_records(path)
         os.truncate(path, size)

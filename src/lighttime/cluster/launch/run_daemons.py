@@ -1,0 +1,154 @@
+"""Starts the daemons of an existing run on the directories that have its files."""
+
+import contextlib
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path, PurePosixPath
+
+from msgspec.structs import replace
+
+from lighttime.cluster.local.resources import Machine
+from lighttime.cluster.manifest import Manifest, RunError, update_manifest
+from lighttime.cluster.placement.layout import HostEntry
+from lighttime.cluster.remote.bootstrap import connect_daemons
+from lighttime.cluster.remote.remote_host import RemoteHost
+from lighttime.plan.errors import InputError
+
+
+def _locate_host(manifest: Manifest, host: HostEntry, *, is_from_file: bool) -> HostEntry:
+    """Only a `directory` that a hosts file states or has removed overrides the daemon's last."""
+    stated = {item.name: item.directory for item in manifest.layout.list_copy_holders()}
+    if is_from_file and (host.directory or stated.get(host.name)):
+        return host
+    return replace(host, directory=manifest.host_directories.get(host.name, host.directory))
+
+
+def _is_stated_directory(path: str, stated: str) -> bool:
+    """`path` is absolute. `stated` may be relative to a home directory, which is unknown here."""
+    parts = PurePosixPath(stated).parts
+    parts = parts[1:] if stated.startswith("~") else parts
+    return not parts or PurePosixPath(path).parts[-len(parts) :] == parts
+
+
+def record_host_directories(
+    directory: Path, manifest: Manifest, paths: Mapping[str, str], copied_epoch: int = -1
+) -> Manifest:
+    """Record the daemons' directories, by host name. `copied_epoch` is that of `Manifest`."""
+    recorded = manifest.host_directories | {name: path for name, path in paths.items() if path}
+    if recorded == manifest.host_directories:
+        return manifest
+    changes = {
+        "host_directories": recorded,
+        "copied_epoch": max(copied_epoch, manifest.copied_epoch),
+    }
+    return update_manifest(directory, None, manifest.layout.run_id, **changes)
+
+
+class RunDaemons:
+    """Reaches or starts the daemons of `hosts`, which do not exit until `resources` close.
+
+    One that OpenSSH starts serves only the run's files until `rejoin_run`.
+    """
+
+    def __init__(
+        self,
+        resources: contextlib.ExitStack,
+        manifest: Manifest,
+        hosts: list[HostEntry],
+        key: bytes,
+        *,
+        is_from_file: bool = False,
+    ) -> None:
+        self._manifest = manifest
+        entries = (_locate_host(manifest, host, is_from_file=is_from_file) for host in hosts)
+        daemons = [
+            resources.enter_context(
+                contextlib.closing(RemoteHost(entry, key, manifest.layout.run_id))
+            )
+            for entry in entries
+        ]
+        # All are by host name.
+        self.daemons: dict[str, RemoteHost] = {}  # those that answer
+        self.paths: dict[str, str] = {}  # of their directories
+        self.problems: dict[str, str] = {}  # of the others
+        self._hosts = {host.name: host for host in hosts}
+        self._recorded = {host.name: host for host in manifest.layout.list_copy_holders()}
+        results = connect_daemons(daemons, key) if daemons else []
+        for daemon, result in zip(daemons, results, strict=True):
+            if isinstance(result, Machine):
+                self.daemons[daemon.entry.name] = daemon
+                self.paths[daemon.entry.name] = result.directory
+            else:
+                self.problems[daemon.entry.name] = result.message
+
+    def check_directories(self) -> None:
+        """Raise InputError if a running daemon keeps a changed `directory` from taking effect."""
+        for name, path in self.paths.items():
+            host, recorded = self._hosts[name], self._recorded.get(name)
+            is_changed = recorded is not None and recorded.directory != host.directory
+            if (
+                is_changed
+                and host.ssh
+                and path
+                and not _is_stated_directory(path, host.directory or path)
+            ):
+                raise InputError(
+                    f"host {name}: its daemon runs in {path}; expected the new `directory` "
+                    f"{host.directory}. End that daemon with SIGTERM, and only then move its "
+                    "directory, or else state the directory that it uses"
+                )
+
+    def check_copies(self) -> None:
+        """Raise InputError if all hosts of some store are in directories that the run has left.
+
+        An epoch that began there would fail, and might make the current directories out of date.
+        """
+        manifest, layout = self._manifest, self._manifest.layout
+        if not (layout.has_voters() and manifest.is_deployed):
+            return
+        moved_names = filter(self._has_moved, self.daemons.keys() & manifest.host_directories)
+        old_names = {name for name in moved_names if 0 <= self._read_epoch(name) < layout.epoch}
+        for node in range(len(layout.node_names) if old_names else 0):
+            names = list(map(layout.get_host_name, layout.get_replica_hosts(node)))
+            if old_names.issuperset(names):
+                raise InputError(
+                    f"host {names[0]}: its daemon runs in {self.paths[names[0]]}, which is out of "
+                    f"date; the run has continued in {manifest.host_directories[names[0]]}. End "
+                    "that daemon with SIGTERM and use the latter, or else use `resume --force`"
+                )
+
+    def rejoin_run(self, directory: Path) -> Manifest:
+        """Let the daemons continue the run, and return the manifest of the run `directory`.
+
+        A daemon may then serve clients, so a directory to which it has moved is recorded first.
+        """
+        manifest = self._manifest
+        for name in filter(self._has_moved, self.daemons):
+            if (epoch := self._read_epoch(name)) >= manifest.layout.epoch:
+                paths = {name: self.paths[name]}
+                manifest = record_host_directories(directory, manifest, paths, epoch)
+
+        def rejoin_daemon(daemon: RemoteHost) -> None:
+            with contextlib.suppress(OSError, RunError):
+                daemon.rejoin_run()
+
+        with ThreadPoolExecutor(max(1, len(self.daemons))) as executor:
+            list(executor.map(rejoin_daemon, self.daemons.values()))
+        return manifest
+
+    def _read_epoch(self, name: str) -> int:
+        """Return the epoch of the run's files on host `name`, or -1."""
+        with contextlib.suppress(OSError, RunError):  # the caller's next request reports it
+            for run in self.daemons[name].list_runs():
+                if run.layout.run_id == self._manifest.layout.run_id:
+                    return run.layout.epoch
+        return -1
+
+    def _has_moved(self, name: str) -> bool:
+        """Return whether host `name` has its recorded address, and another directory."""
+        host, recorded = self._hosts[name], self._recorded.get(name)
+        if recorded is None or (recorded.address, recorded.port) != (host.address, host.port):
+            return False
+        if path := self._manifest.host_directories.get(name):
+            return path != self.paths[name]
+        return recorded.directory != host.directory  # releases up to 0.5.0 record only the key
