@@ -30,4 +30,5 @@ With `sabr`, 8 of 10 seeds passed at 62.8 kbit/s, 1 at 74.6 and all at 81.4. A r
 | Every step of the range | Not built: 320 values for a rate, and about 550 for a store |
 | The 16 steps above a boundary; a failure moves the search above it (chosen) | Up to 16 more values, all in one round |
 
+At the range's lower end nothing is verified: for a store that the traffic does not need, those 16 values took over a minute.
 If the estimate and the largest value fail, nine powers of 2 around the estimate follow. The result is no proof for untested values.

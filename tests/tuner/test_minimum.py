@@ -115,6 +115,33 @@ def test_printed_options_override_more_specific_settings(tmp_path, capsys):
     assert capture_command(capsys, "run", tmp_path / "input", *options, "--require-on-time")[0] == 0
 
 
+def test_printed_options_have_the_duration_and_the_settings_file(tmp_path, capsys):
+    """A run directory has no such options, so its minimum is written as a scenario."""
+    contacts = make_bidirectional_contacts("a", "r", 100, 200, 8e6)
+    contacts += make_bidirectional_contacts("r", "b", 500, 510, 8e6)
+    flow = make_flow("a", "b", count=20, size=20_000)
+    scenario = make_scenario(contacts, [flow], end=2000, storage={"a": 50_000})
+    write_files(tmp_path / "input", format_scenario(scenario))
+    (tmp_path / "large.toml").write_text('[nodes.a]\nstorage = "1 GB"\n')
+    options = "--duration", "10s", "--settings", tmp_path / "large.toml"
+    arguments = "--jobs", "2", "--find-minimum", "nodes.r.storage"
+    run_options = "--in-process", "--payload", "virtual", "--require-on-time"
+    _, output = capture_command(
+        capsys, "sweep", tmp_path / "input", "--out", tmp_path / "first", *arguments, *options
+    )
+    assert "only the traffic of the first 10s" in output
+    options = *shlex.split(re.search("lighttime run: (.*)", output)[1]), *run_options
+    assert not capture_command(
+        capsys, "run", tmp_path / "input", "--out", tmp_path / "a", *options
+    )[0]
+    _, output = capture_command(
+        capsys, "sweep", tmp_path / "a", "--out", tmp_path / "second", *arguments
+    )
+    path = tmp_path / "second" / re.search(r"the scenario (\S+)\.", output)[1]
+    assert lighttime.load_scenario(path).settings.nodes["r"].storage < 300_000
+    assert not capture_command(capsys, "run", path, "--out", tmp_path / "b", *run_options)[0]
+
+
 def test_search_for_an_unneeded_store_ends_before_fragments_become_tiny(tmp_path):
     hops = ("a", "r"), ("r", "b"), ("a", "b")
     contacts = [item for hop in hops for item in make_bidirectional_contacts(*hop, 0, 1000, 1e8)]

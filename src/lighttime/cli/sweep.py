@@ -17,7 +17,7 @@ from lighttime.cli.trials import (
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import format_count
-from lighttime.tuner.scenario_source import load_scenario_or_run
+from lighttime.tuner.scenario_source import is_run_directory, load_scenario_or_run
 from lighttime.tuner.sweep.execution import sweep_scenario
 from lighttime.tuner.sweep.output import FRAME_NAME, PAGE_NAME, TABLE_NAME, format_sweep
 from lighttime.tuner.sweep.result import SweepOptions
@@ -89,8 +89,12 @@ def sweep_command(
     )
     scenario, settings = load_with_settings(scenario_path, settings_path, load_scenario_or_run)
     scenario = replace(scenario, settings=settings)
+    run_options = ["--settings", str(settings_path)] * bool(settings_path)
     with observe_trials() as observer:
-        result = sweep_scenario(scenario, output_directory, options, observer)
+        result = sweep_scenario(
+            *(scenario, output_directory, options, observer),
+            run_options=None if is_run_directory(scenario_path) else run_options,
+        )
     typer.echo(format_sweep(result))
     if scenario.actual:
         typer.echo("The scenario lists its actual contacts, so seeds differ only in segment loss.")

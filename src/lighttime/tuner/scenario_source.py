@@ -9,9 +9,13 @@ from lighttime.scenario.model import Scenario
 from lighttime.scenario.rebuild import rebuild_scenario
 
 
+def is_run_directory(path: Path | str) -> bool:
+    return Path(path, "input", "replay.json").is_file()
+
+
 def load_scenario_or_run(path: Path | str) -> Scenario:
     """Load a scenario, or that of the run directory `path`, with the run's seed and settings."""
-    if not Path(path, "input", "replay.json").is_file():
+    if not is_run_directory(path):
         return load_scenario(path)
     from lighttime.cluster.launch.host_commands import fetch_commands  # slow to import
 

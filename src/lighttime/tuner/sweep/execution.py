@@ -1,7 +1,7 @@
 """The entry point of `lighttime sweep`."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import product
 from pathlib import Path
@@ -19,11 +19,11 @@ from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.selection import is_seed_dependent
 from lighttime.replay.worker import list_trials
 from lighttime.scenario.changed_files import format_changed_scenario
-from lighttime.scenario.changes import Change
+from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_contacts
 from lighttime.scenario.traffic_limit import may_exceed_traffic_limit
-from lighttime.tuner.scenario_source import load_scenario_or_run
+from lighttime.tuner.scenario_source import is_run_directory, load_scenario_or_run
 from lighttime.tuner.sweep.minimum import MinimumSearch, find_minimums, list_unseen_samples
 from lighttime.tuner.sweep.output import OUTPUT_NAMES, SCENARIOS_NAME, build_frame, write_outputs
 from lighttime.tuner.sweep.quantities import STEPS_PER_DOUBLING, Quantity, parse_quantity
@@ -100,9 +100,12 @@ class _Grid:
         ]
 
     def find_minimums(
-        self, quantity: Quantity, loads: list[float], uses_seed: bool
+        self, quantity: Quantity, loads: list[float], uses_seed: bool, needs_files: bool
     ) -> tuple[list[Minimum], dict[str, str]]:
-        """Return the minimum for each variant and load, and the files of those of a rate."""
+        """Return the minimum for each variant and load, and the files of their scenarios.
+
+        A rate has no option of `run`, so it always gets files.
+        """
         samples = self.samples if uses_seed else self.samples[:1]
         searches = [
             MinimumSearch(
@@ -119,14 +122,15 @@ class _Grid:
         minimums = find_minimums(self.runner, searches, list_unseen_samples(samples) * uses_seed)
         files: dict[str, str] = {}
         for index, (search, minimum) in enumerate(zip(searches, minimums, strict=True)):
-            if minimum.value and not minimum.assignments:
+            if minimum.value and (needs_files or not minimum.assignments):
                 name = f"{SCENARIOS_NAME}/{index + 1}"
                 minimums[index] = replace(minimum, scenario_name=name)
                 changes = search.list_changes(minimum.value)
                 header = (
                     f"The scenario with {quantity.key} = {quantity.format_value(minimum.value)}."
                 )
-                texts = format_changed_scenario(self.scenario, search.settings, changes, header)
+                settings = change_settings(search.settings, changes)
+                texts = format_changed_scenario(self.scenario, settings, changes, header)
                 files |= {f"{name}/{file_name}": text for file_name, text in texts.items()}
         return minimums, files
 
@@ -154,10 +158,17 @@ def sweep_scenario(
     output_directory: Path | str,
     options: SweepOptions | None = None,
     observer: Observer | None = None,
+    *,
+    run_options: Sequence[str] | None = (),
 ) -> SweepResult:
-    """Replay every combination of seed, settings and load, and write the results."""
+    """Replay every combination of seed, settings and load, and write the results.
+
+    With `run_options`, `lighttime run` makes `scenario` of the user's files. None means that no
+    options do, so that each minimum is written as a scenario.
+    """
     options, directory = options or SweepOptions(), Path(output_directory)
     if not isinstance(scenario, Scenario):
+        run_options = None if is_run_directory(scenario) else run_options
         scenario = load_scenario_or_run(scenario)
     scenario = prepare_scenario(scenario, options.duration, "sweep")
     variants, loads = _list_variants(scenario, options), list(map(float, options.loads))
@@ -184,7 +195,9 @@ def sweep_scenario(
             grid.replay_points("Replaying", product(variants, loads))
             margins = grid.find_margins() if options.finds_margin else []
             minimums, files = (
-                grid.find_minimums(quantity, loads, uses_seed) if quantity else ([], {})
+                grid.find_minimums(quantity, loads, uses_seed, run_options is None)
+                if quantity
+                else ([], {})
             )
         ranks = {variant: rank for rank, variant in enumerate(variants)}
         points = sorted(grid.outcomes, key=lambda point: (ranks[point[0]], point[1]))
@@ -192,8 +205,11 @@ def sweep_scenario(
         outcomes = {point: list(by_seed.values()) for point, by_seed in finished.items()}
         counts = runner.error_count, runner.replay_count
         names = [node.name for node in scenario.plan.nodes]
+        duration = None if options.duration is None else str(options.duration)
         result = SweepResult(
-            build_frame(finished), margins, outcomes, *counts, uses_seed, minimums, names
+            *(build_frame(finished), margins, outcomes, *counts, uses_seed, minimums, names),
+            duration=duration,
+            run_options=[*(run_options or ()), *(["--duration", duration] if duration else [])],
         )
         write_outputs(directory, scenario.name, result, files)
     return result

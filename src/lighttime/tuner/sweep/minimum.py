@@ -53,7 +53,8 @@ def list_next_steps(results: Mapping[int, bool], first_step: int, step_count: in
         return [max(0, upper - STEPS_PER_DOUBLING)]
     if lower is not None and upper - lower > 1:
         return [min(lower + STEPS_PER_DOUBLING, (lower + upper) // 2)]
-    end = min(step_count, upper + 1 + VERIFIED_STEP_COUNT * is_stable)
+    # Step 0 is no boundary, and the least stores replay hundreds of times more slowly.
+    end = min(step_count, upper + 1 + VERIFIED_STEP_COUNT * (is_stable and upper > 0))
     return [step for step in range(upper, end) if step not in results]
 
 
