@@ -7,6 +7,7 @@ from typing import Final
 
 import msgspec
 
+from lighttime.analysis.formatting import format_time
 from lighttime.analysis.report.page import render_page
 from lighttime.analysis.text_table import escape_controls
 from lighttime.plan.settings import Settings
@@ -20,6 +21,7 @@ from lighttime.scenario.changed_files import (
 from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
+from lighttime.scenario.unavailable_time import get_present
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.confirmation import CONFIRMATION_NAME, PENDING_NAME
 from lighttime.tuner.export.hdtn import export_hdtn
@@ -83,6 +85,12 @@ def write_outputs(
     directory: Path, scenario: Scenario, target: Target, result: TuningResult
 ) -> None:
     _replace_confirmation(directory, result)
+    if (present := get_present(scenario)) and (result.changes or result.sizing):
+        result.notes.append(
+            "The settings files hold from the plan's start, so they also change the time before "
+            f"the [branch] at {format_time(scenario.plan, present)}. Test a later change with "
+            "lighttime whatif."
+        )
     header = "\n".join([f"Tuned for {scenario.name}.", *list_verdicts(result), *result.notes])
     if target in _EXPORTERS:
         restricted = restrict_scenario(

@@ -21,6 +21,7 @@ from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.damage import apply_fault
 from lighttime.scenario.model import LinkFault, Scenario
 from lighttime.scenario.resolve import resolve_plan
+from lighttime.scenario.unavailable_time import get_present
 from lighttime.solvers.capacity import CapacityBound, compute_submission_bound, describe_bottleneck
 from lighttime.solvers.path_bound import compute_path_bound
 from lighttime.tuner.remedies.contingencies import SingleLosses
@@ -236,7 +237,7 @@ def diagnose_misses(
         limit_series = [
             [*map(convert_to_request, steps)]
             for steps in list_limit_series(plan, outcomes, proof)
-            if fixed_keys.filter_changes(steps[-1:])
+            if fixed_keys.filter_changes(steps[-1:]) and not get_present(model.scenario)
         ]
         diagnosed = {item: failures[item] for item in samples}
         if edit := find_setting_edits(runner, settings, diagnosed, fixed_keys):
@@ -257,5 +258,7 @@ def diagnose_misses(
         _add_remedy(diagnosis, settings, remedy)
     if not (diagnosis.requests or closing_lines):
         closing_lines.append("None of the remedies that were replayed delivers everything.")
+    if get_present(model.scenario):
+        closing_lines.append("No remedy changes the past, storage or lifetimes of a [branch].")
     diagnosis.lines += closing_lines
     return diagnosis

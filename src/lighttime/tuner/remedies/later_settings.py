@@ -12,11 +12,14 @@ from lighttime.plan.settings_file import load_settings, split_assignment
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.runner import TrialRunner
 from lighttime.replay.samples import Sample
+from lighttime.scenario.branches import list_immutable_keys
 from lighttime.scenario.change_types import Change, SettingEdit
 from lighttime.scenario.changed_files import describe_change_entry
+from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.unavailable_time import get_present
 from lighttime.tuner.search.combinations import Experiment
-from lighttime.tuner.search.keys import FixedKeys
+from lighttime.tuner.search.keys import FixedKeys, flatten_settings
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, list_delivery_changes
 
 LATER_SETTINGS_GROUP: Final = "later-settings"
@@ -76,6 +79,24 @@ def remove_overrides(scenario: Scenario, change: Change) -> Change:
     return structs.replace(change, description=description, details=details, setting_edits=edits)
 
 
+def delay_to_present(scenario: Scenario, settings: Settings, change: Change) -> list[Change]:
+    """Return `change` of `settings` as edits of the branch, if running nodes can adopt it."""
+    changed, present = change_settings(settings, [change]), get_present(scenario)
+    old_values, new_values = dict(flatten_settings(settings)), dict(flatten_settings(changed))
+    values = {
+        key: new_values.get(key)
+        for key in old_values | new_values
+        if old_values.get(key) != new_values.get(key)
+    }
+    if list_immutable_keys(settings, changed) or None in values.values():  # a change only assigns
+        return []
+    edits = [
+        item for item in remove_overrides(scenario, change).setting_edits if item[0] == present
+    ]
+    edits += (SettingEdit(present, key, value or "") for key, value in values.items())
+    return [_create_change(scenario, edits, change.group)]
+
+
 def list_setting_edits(
     scenario: Scenario, plan: Plan, settings: Settings, outcomes: list[Outcome]
 ) -> Iterator[Change]:
@@ -83,7 +104,8 @@ def list_setting_edits(
 
     `plan` has the values from which to derive timers, and `outcomes` are those of `settings`.
     """
-    if not (omissions := _list_omissions(scenario)):
+    present = get_present(scenario)
+    if not (omissions := [edit for edit in _list_omissions(scenario) if edit.time >= present]):
         return
     for key in dict.fromkeys(edit.key for edit in omissions):
         yield _create_change(scenario, (edit for edit in omissions if edit.key == key), key)

@@ -17,8 +17,13 @@ from lighttime.scenario.changes import Attempt, Change, RemedyReport, change_set
 from lighttime.scenario.intervals import overlay_contacts
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.unavailable_time import get_present
 from lighttime.scenario.writer import is_written_flow
-from lighttime.tuner.remedies.later_settings import list_setting_edits, remove_overrides
+from lighttime.tuner.remedies.later_settings import (
+    delay_to_present,
+    list_setting_edits,
+    remove_overrides,
+)
 from lighttime.tuner.remedies.plan_changes import list_limit_series, list_pass_series
 from lighttime.tuner.remedies.reduction import Reduction, reduce_remedy
 from lighttime.tuner.search.combinations import Combination, Experiment, select_first_per_group
@@ -45,11 +50,12 @@ def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> Candidate
     hops, scenario = HopClasses(measured, settings), rebuild_scenario(run_config)
 
     def select_effective(changes: Iterable[Change]) -> list[Change]:
-        return [
-            remove_overrides(scenario, item)
-            for item in dict.fromkeys(changes)
-            if change_settings(settings, [item]) != settings
+        changes = [
+            item for item in dict.fromkeys(changes) if change_settings(settings, [item]) != settings
         ]
+        if get_present(scenario):
+            return [new for item in changes for new in delay_to_present(scenario, settings, item)]
+        return [remove_overrides(scenario, item) for item in changes]
 
     corrections = select_effective(list_corrections(hops, settings, settings))
     corrections += dict.fromkeys(list_setting_edits(scenario, measured, settings, [outcome]))
