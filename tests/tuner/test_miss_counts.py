@@ -10,6 +10,7 @@ from lighttime.analysis.report.commands import list_command_marks
 from lighttime.analysis.report.run_metrics import get_level
 from lighttime.analysis.summary import format_verdict
 from lighttime.replay.paired import Measures, rank_candidates
+from lighttime.replay.runner import InlineExecutor
 from lighttime.replay.selection import select_best
 from lighttime.tuner.whatif.text import describe_verdict, tabulate_options
 from tests.support.station_plans import make_product, make_rows
@@ -77,6 +78,40 @@ def test_variance_does_not_keep_a_variant_among_the_best():
 
     counts = [0] * 12, [1] * 12, [30] * 3 + [0] * 9
     assert select_best([[*map(lose_products, row)] for row in counts], is_random=True) == [0]
+
+
+def build_scenario_with_drop():
+    products = [make_product(name, 1, "1 MB") for name in ("dropped", "kept", "demoted")]
+    scenario = lighttime.build_scenario(make_rows("orbiter", "moc", 9, 10), submissions=products)
+    rules = [{"name": "dropped", "drop": True}, {"name": "demoted", "priority": "bulk"}]
+    return lighttime.apply_changes(scenario, "30 min", products=rules)
+
+
+def test_passes_counts_the_products_that_its_scenario_has_left(tmp_path):
+    options = lighttime.PassesOptions(max_release_count=0, executor=InlineExecutor(), job_count=1)
+    candidates = make_rows("orbiter", "moc", 2, 3)
+    summary = lighttime.plan_passes(
+        build_scenario_with_drop(), tmp_path, candidates, options
+    ).summary
+    assert summary.meets_deadlines and "drops 1 product (1 MB)" in summary.warnings[-1]
+    planned, requested = (summary.get_option(name).samples[0] for name in ("as-planned", "request"))
+    assert (planned.missed_count, requested.missed_count, requested.cost) == (2, 0, 0)
+    assert planned.cost == pytest.approx(summary.request[0].effect.cost.mean, abs=1e-4)
+
+
+def test_product_that_an_option_restores_counts_against_the_others(tmp_path):
+    added = {"add_contacts": make_rows("orbiter", "moc", 2, 3)}
+    restored = {"products": [{"name": "dropped", "priority": "normal"}]}
+    options = [{"name": "add"} | added, {"name": "restore"} | added | restored]
+    for count, expected in (1, {"add": 0}), (2, {"add": 1, "restore": 0}):
+        result = compare_inline(
+            build_scenario_with_drop(),
+            options[:count],
+            tmp_path / str(count),
+            at=None,
+            seed_count=1,
+        )
+        assert {item.name: item.samples[0].missed_count for item in result.options} == expected
 
 
 @pytest.mark.parametrize("at", [None, "30 min"])

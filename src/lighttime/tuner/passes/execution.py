@@ -163,9 +163,10 @@ def plan_passes(
     except InputError as error:
         raise InputError(f"--release {parameters.release_links}: {error}") from error
     warnings = scenario.warnings + describe_actual_contacts(scenario, inventory.time) + warnings
+    products = list_products(scenario, parameters.seed_count)
+    warnings += products.describe_uncounted()
     for warning in warnings:
         observer.show_message(f"warning: {warning}")
-    products = list_products(scenario, parameters.seed_count)
     is_random = has_random_replays(scenario, [inventory.build_change(tracks)])
     workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor
     directory = Path(output_directory)

@@ -277,7 +277,7 @@ class PassInventory:
 
         By default they are those of ground stations or, in a plan without such passes, all.
         """
-        plan, branch = self._plan, self.scenario.branch
+        plan = self._plan
         passes = merge_passes(plan.contacts)
         links = set(range(len(plan.link_source))) - self._wired_links
         if pattern is not None:
@@ -289,16 +289,7 @@ class PassInventory:
         hops = {frozenset((plan.link_source[link], plan.link_destination[link])) for link in links}
         passes = select_rows(passes, np.flatnonzero(~find_permanent_rows(plan, passes)))
         contacts = [item for item in list_contacts(plan, passes) if frozenset(item[:2]) in hops]
-        added = branch.change.new_contacts if branch else ()  # no cancellation removes them
-
-        def is_added(item: NewContact) -> bool:
-            return any(new[:3] == item[:3] and item.start < new.end <= item.end for new in added)
-
-        return [
-            track
-            for track in group_tracks(plan, contacts)
-            if track.start >= self.time and not any(map(is_added, track.contacts))
-        ]
+        return [track for track in group_tracks(plan, contacts) if track.start >= self.time]
 
     def build_change(self, requested: Sequence[Track], released: Iterable[Track] = ()) -> Change:
         """Where passes of `requested` compete for an antenna, the first one gets it."""

@@ -42,7 +42,7 @@ def _format_latency_change(seconds: float) -> str:
 
 
 def count_on_time(option: OptionResult) -> int:
-    return sum(not sample.cost for sample in option.samples)
+    return sum(not sample.missed_count for sample in option.samples)
 
 
 def _describe_samples(summary: PassesSummary, option: OptionResult) -> str:

@@ -40,6 +40,7 @@ from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import change_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.products import list_priority_changes, split_flows
+from lighttime.scenario.unavailable_time import get_present
 from lighttime.tuner.learning.estimators import estimate_probability
 from lighttime.tuner.scenario_source import load_scenario_or_run
 from lighttime.tuner.trials.remote import bind_hosts
@@ -149,7 +150,9 @@ def has_random_replays(scenario: Scenario, changes: Sequence[Change]) -> bool:
     return is_lossy or SampleModel(scenario).is_random() or loss_models != {"poisson"}
 
 
-def list_products(scenario: Scenario, seed_count: int) -> ProductTable:
+def list_products(
+    scenario: Scenario, seed_count: int, changes: Sequence[Change] = ()
+) -> ProductTable:
     """Return the products under the flow names that the options' written files give them."""
     plan = get_base_scenario(scenario).plan
     product_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
@@ -161,7 +164,12 @@ def list_products(scenario: Scenario, seed_count: int) -> ProductTable:
             f"{MAX_DELIVERY_COUNT // product_count:,} samples"
         )
     written = load_changed_scenario(get_base_scenario(scenario), scenario.settings, [])
-    return ProductTable(written.plan)
+    rules = scenario.branch.change.products if scenario.branch else ()
+    options = (change.products for change in changes)
+    products = ProductTable(written.plan, rules, options, get_present(scenario))
+    if not products.is_counted.any():
+        raise InputError(f"{scenario.name}: it drops every product, so no option can differ")
+    return products
 
 
 def summarize_trials(
@@ -189,8 +197,8 @@ def summarize_trials(
         past_seed=scenario.branch.past_seed if scenario.branch else scenario.seed,
         is_random=is_random,
         confidence=1 - SIGNIFICANCE_LEVEL,
-        product_count=len(products.sizes),
-        offered_bytes=int(products.sizes.sum()),
+        product_count=int(products.is_counted.sum()),
+        offered_bytes=int(products.sizes[products.is_counted].sum()),
         options=[option for option, _ in ranked],
         warnings=warnings,
     )
@@ -218,10 +226,11 @@ def compare_options(
     time = parse_branch_time(scenario, at)
     periods = list_periods(scenario.plan, parameters.period)
     changes, warnings = read_options(options, scenario, time)
+    products = list_products(scenario, parameters.seed_count, changes)
     warnings = scenario.warnings + describe_actual_contacts(scenario, time) + warnings
+    warnings += products.describe_uncounted()
     for warning in warnings:
         observer.show_message(f"warning: {warning}")
-    products = list_products(scenario, parameters.seed_count)
     observer.show_message(f"The options hold from {format_time(scenario.plan, time)}")
     seeds = list_sample_seeds(scenario, parameters.seed_count)
     workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor

@@ -1,6 +1,7 @@
 """What the samples of one option did to each product of the unchanged scenario."""
 
 import math
+from collections.abc import Iterable, Sequence
 from typing import Final
 
 import numpy as np
@@ -12,10 +13,12 @@ from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.priority_changes import PriorityChange
 from lighttime.plan.submissions import SubmissionIndex
+from lighttime.plan.units import describe_size, format_count
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.ranking import compute_miss_score
 from lighttime.replay.simulation import TrialResult
-from lighttime.scenario.products import FlowPart, list_product_names
+from lighttime.scenario.products import FlowPart, list_product_names, split_flows
+from lighttime.scenario.schema import ProductTable as ProductRule
 from lighttime.tuner.whatif.periods import Periods
 from lighttime.tuner.whatif.result import SampleResult
 
@@ -29,9 +32,19 @@ def _sum_sizes(sizes: IntArray) -> tuple[int, int]:
 
 
 class ProductTable:
-    """The submissions of `plan`, flow by flow. Times are plan times."""
+    """The submissions of `plan`, flow by flow. Times are plan times.
 
-    def __init__(self, plan: Plan) -> None:
+    The scenario's own `rules` hold from `time` on. As in its run, a product has the priority that
+    they give it, and does not count if they drop it, unless a rule of `options` restores it.
+    """
+
+    def __init__(
+        self,
+        plan: Plan,
+        rules: Sequence[ProductRule] = (),
+        options: Iterable[Sequence[ProductRule]] = (),
+        time: int = 0,
+    ) -> None:
         self.plan = plan
         counts = np.array([flow.count_submissions(plan.end) for flow in plan.flows], np.int64)
         self.offsets = np.append(0, counts.cumsum())
@@ -40,6 +53,13 @@ class ProductTable:
         self.created, self.sizes = rows.time, rows.size
         self.deadlines = np.where(rows.deadline < NEVER, rows.time + rows.deadline, NEVER)
         self.priorities = np.array([flow.priority for flow in plan.flows])[self.flow_indexes]
+        if rules:
+            stated, self.priorities = self.priorities, self.list_priorities(rules, time)
+            for option_rules in filter(None, options):
+                is_kept = self.list_priorities([*rules, *option_rules], time) != _DROPPED
+                is_restored = is_kept & (self.priorities == _DROPPED)
+                self.priorities[is_restored] = stated[is_restored]
+        self.is_counted = self.priorities != _DROPPED
         self.due_times = self.deadlines.clip(max=NEVER - 1)  # a product is missed after this
         self.offered = [_sum_sizes(self.sizes[self.priorities == item]) for item in _PRIORITIES]
         self.frame = self._build_frame()
@@ -49,6 +69,18 @@ class ProductTable:
         rows = part.rows[: part.flow.count_submissions(self.plan.end)]
         rows = np.arange(rows.start, rows.stop) if isinstance(rows, range) else rows
         return np.asarray(self.offsets[part.base_index] + rows)
+
+    def list_priorities(self, rules: Sequence[ProductRule], time: int) -> IntArray:
+        """Return the priority with which each product is submitted under `rules`."""
+        priorities = np.full(len(self.sizes), _DROPPED)
+        for part in split_flows(self.plan.flows, rules, time):
+            priorities[self.locate_rows(part)] = part.flow.priority
+        return priorities
+
+    def describe_uncounted(self) -> list[str]:
+        count, size = _sum_sizes(self.sizes[~self.is_counted])
+        text = f"the scenario drops {format_count(count, 'product')} ({describe_size(size)})"
+        return [f"{text}, which no result counts"] * bool(count)
 
     def _build_frame(self) -> pl.DataFrame:
         """Return the columns that all options share. Times are UTC if the plan has an epoch."""
@@ -95,7 +127,7 @@ class OptionProducts:
             self._priorities[self._rows[part.flow.name]] = part.flow.priority
         for stream, first, end, priority in priority_changes:
             self._priorities[products.offsets[stream] :][first:end] = priority
-        is_dropped = self._priorities == _DROPPED
+        is_dropped = (self._priorities == _DROPPED) & products.is_counted
         self._dropped_count, self._dropped_size = _sum_sizes(products.sizes[is_dropped])
         # By sample: the products that are not late, but lack best-effort bytes.
         self._partial_rows = [np.arange(0)] * sample_count
@@ -192,4 +224,4 @@ class OptionProducts:
             on_time_probability=pl.Series(on_time_counts / sample_count),
             margin_median_s=select_margins(0.5),
             margin_p5_s=select_margins(LOW_QUANTILE),
-        )
+        ).filter(products.is_counted)
