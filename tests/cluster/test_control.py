@@ -1,8 +1,10 @@
 """`lighttime control` on a paced run on one machine."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import polars as pl
 import pytest
 
 import lighttime
@@ -12,6 +14,7 @@ from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S
 from lighttime.cluster.local.command_log import CommandPublisher, read_elapsed_time
 from lighttime.cluster.local.process_lock import hold_file_lock
+from lighttime.cluster.manifest import read_manifest
 from lighttime.emulator import pacing
 from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.plan.errors import InputError
@@ -82,6 +85,35 @@ def test_clients_submit_and_receive_during_a_pause_that_survives_kills(run):
         assert lighttime.continue_run(run.directory).time == pause.time
         assert receive_names(receiver, 3) == ["before-kill", "after-kill", "after-resume"]
     assert run.stop()["bundles"]["delivered"] == 4
+
+
+def test_backlog_of_a_run_that_is_stopped_in_a_pause_has_its_unreceived_bundles(run, tmp_path):
+    with Client(run.directory) as client, client.open_receiver("rover") as receiver:
+        client.submit("rover", "rover", b"received")
+        bundle = receiver.receive(timeout=60)
+        wait_for_pause(run.directory, lighttime.pause_run(run.directory))
+        receiver.acknowledge(bundle)
+        for size in (100, 200):
+            client.submit("rover", "earth", bytes(size))
+    run.stop()
+    run.testbed.run_command("report", "run", "--backlog-at", "now", "--backlog-out", "rows.csv")
+    assert pl.read_csv(tmp_path / "rows.csv")["size (B)"].to_list() == [100, 200]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write into another user's run")
+def test_root_writes_nothing_into_the_run_of_another_user(run):
+    def assert_refused(*arguments):
+        os.chown(run.directory / "run.json", 12_345, -1)
+        output = run.testbed.run_command(*arguments, expected_status=2)
+        os.chown(run.directory / "run.json", 0, -1)
+        assert "the run belongs to user #12345" in output
+
+    wait_until(lambda: read_manifest(run.directory).served_epoch >= 0, "run.json is final")
+    for command, *arguments in (["control", "pause"], ["stop"], ["resume"]):
+        assert_refused(command, "run", *arguments)
+    assert read_commands(run.directory) == ()
+    run.stop()
+    assert_refused("recv", "run", "--endpoint", "earth", "--out", "received")
 
 
 def test_speed_changes_the_clock_and_a_stop_ends_a_pause(run):

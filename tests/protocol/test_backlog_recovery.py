@@ -282,3 +282,33 @@ def test_slice_has_bundles_of_one_traffic_class():
     ) + make_bidirectional_contacts("small", "sink", 2500, 9000)
     run = replay_backlog(headers, downstream, storage={"small": 50_000})
     assert run.sum_field(schema.DELIVER) == 300
+
+
+def test_restarted_node_knows_the_latest_creation_time_of_its_backlog():
+    headers = make_headers()
+    contacts = make_bidirectional_contacts("source", "sink", 5000, 6000, 1e7, 20)
+    options = {"nodes": ["source", "relay", "sink"], "crashes": [("source", 100, 10)]}
+    simulation = Simulation(make_run_config(contacts, **options))
+    simulation.run_until(0)
+    submit_bundles(simulation.nodes[0], headers)
+    simulation.schedule_node(0, SECOND)
+    simulation.run_until(200 * SECOND)
+    assert simulation.nodes[0].agent.list_slices()
+    assert simulation.nodes[0].last_creation_time == headers[-1].origin
+
+
+def test_bundle_expires_although_another_with_its_header_is_handed_over():
+    header = make_headers(min_lifetime=1000, max_lifetime=1001)[0]
+
+    def receive_first_bundle(simulation):
+        simulation.run_until(0)
+        submit_bundles(simulation.nodes[0], [header, header])
+        simulation.schedule_node(0, SECOND)
+        simulation.run_until(500 * SECOND)
+        assert simulation.nodes[2].agent.delivery.move_to_mailbox(1)
+
+    contacts = UPSTREAM + make_bidirectional_contacts("relay", "sink", 0, 20_000, 1e7, 20)
+    run_config = make_run_config(contacts, nodes=["source", "relay", "sink"])
+    run = RecordedRun(run_config, drive_simulation=receive_first_bundle)
+    summary = audit_ledgers(run_config, run.ledgers)
+    assert (summary.violations, summary.bundles.expired) == ([], 1)

@@ -55,3 +55,9 @@ def test_fragment_limit_counts_the_fragments_that_the_route_needs(tmp_path, keys
     flow = FLOW.replace("count = 1", "count = 500000") if "interval" in keys else FLOW
     with pytest.raises(InputError, match="limit of 2,000,000 stored fragments"):
         build_run_config(load_scenario_text(tmp_path, flow + keys, plan))
+
+
+def test_traffic_whose_total_would_overflow_is_refused():
+    flow = make_flow("a", "b", count=10**7, size=10**12, interval=1e-4)
+    with pytest.raises(InputError, match="offer 1e\\+19 B, which exceeds the limit"):
+        make_run_config([("a", "b", 0, 2000)], [flow], storage={"a": 10**9})

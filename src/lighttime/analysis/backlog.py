@@ -16,7 +16,7 @@ from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.analysis.tables import expand_ranges
 from lighttime.ledger import schema
 from lighttime.plan.backlog import convert_to_backlog
-from lighttime.plan.constants import EXPEDITED
+from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import Endpoint, Flow, SubmissionList
@@ -35,6 +35,19 @@ class Backlog(NamedTuple):
     omitted_count: int  # submissions of `retry` flows for which their source had no storage yet
     report_count: int  # rows of expired submissions, which stand for their pending reports
     omitted_report_count: int  # a row takes 1 B more than its report, which a full node lacks
+
+
+def get_latest_time(run: FinishedRun) -> int:
+    """Return the plan time of `--backlog-at now`."""
+    return run.reached_time // SECOND * SECOND
+
+
+def _find_client_time(run: FinishedRun, time: int) -> int:
+    """Return the time before which clients' requests count. For the latest backlog, all do.
+
+    Those of a pause are at the time that the run has reached, or just after it.
+    """
+    return NEVER if time >= get_latest_time(run) else time
 
 
 def _list_client_submissions(
@@ -57,7 +70,8 @@ def _omit_received(run: FinishedRun, submissions: pl.DataFrame, time: int) -> pl
     The latter has no expiry report, and a backlog's row for it would expire at once.
     """
     is_acknowledgement = pl.col("reason") == schema.RELEASED_DELIVERED
-    acknowledged = _list_client_submissions(run, schema.RELEASE, time, is_acknowledgement)
+    client_time = _find_client_time(run, time)
+    acknowledged = _list_client_submissions(run, schema.RELEASE, client_time, is_acknowledgement)
     is_expired = pl.col("created") + pl.col("lifetime") < time
     retained = (
         submissions.filter(is_expired)
@@ -75,7 +89,9 @@ def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
     is_delivered = (ranges.outcome == Outcome.DELIVERED.value) & (ranges.time < time)
     is_delivered &= ranges.stream < len(run.plan.flows)  # a client's `time` is that of its handover
     is_refused = ranges.outcome == Outcome.REFUSED.value
-    ranges = ranges[~is_delivered & ~is_refused & (ranges.created <= time)]
+    client_time, flow_count = _find_client_time(run, time), len(run.plan.flows)
+    limits = np.where(ranges.stream < flow_count, time, client_time)
+    ranges = ranges[~is_delivered & ~is_refused & (ranges.created <= limits)]
     rows, sequences = expand_ranges(ranges.first, ranges.count)
     items = ranges[rows]
     columns = ("stream", "size", "lifetime", "destination", "priority")
@@ -92,9 +108,9 @@ def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
     backlog_streams = [index for index, flow in enumerate(run.plan.flows) if flow.is_backlog]
     green_sizes = {index: flow.green_size for index, flow in enumerate(run.plan.flows)}
     green_size = pl.col("stream").replace_strict(green_sizes, default=0, return_dtype=pl.Int64)
-    frame = frame.with_columns(green_size=green_size).filter(
-        (pl.col("created") < time) | pl.col("stream").is_in(backlog_streams)
-    )
+    limit = pl.when(pl.col("stream") < flow_count).then(time).otherwise(client_time)
+    frame = frame.filter((pl.col("created") < limit) | pl.col("stream").is_in(backlog_streams))
+    frame = frame.with_columns(green_size=green_size, created=pl.col("created").clip(None, time))
     return _omit_received(run, frame, time)
 
 

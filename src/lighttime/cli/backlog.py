@@ -5,11 +5,10 @@ from pathlib import Path
 
 import typer
 
-from lighttime.analysis.backlog import find_backlog
+from lighttime.analysis.backlog import find_backlog, get_latest_time
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.ledger_prefix import RunPrefix
 from lighttime.analysis.submission_table import check_table_path, write_table
-from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.backlog_table import ADDED_COLUMN_COUNT
@@ -20,8 +19,7 @@ def write_backlog(run: FinishedRun, time_text: str, path: Path) -> None:
     plan = run.plan
     try:
         epoch = plan.start_unix_time if plan.has_epoch else None
-        now = run.reached_time // SECOND * SECOND
-        time = now if time_text == "now" else parse_plan_time(time_text, epoch)
+        time = get_latest_time(run) if time_text == "now" else parse_plan_time(time_text, epoch)
     except InputError as error:
         raise InputError(f"--backlog-at: {error}") from error
     if isinstance(run, RunPrefix) and time > run.end_time:

@@ -9,6 +9,7 @@ from functools import cached_property
 from pathlib import Path
 
 from lighttime.client.acknowledgements import Acknowledgements
+from lighttime.client.endpoints import MANIFEST_FILE_NAME
 from lighttime.client.errors import EndpointBusyError
 from lighttime.client.held_bundles import (
     DamagedExportError,
@@ -20,6 +21,7 @@ from lighttime.client.held_bundles import (
 from lighttime.emulator.client_protocol import MailboxKind
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
 from lighttime.plan.errors import InputError
+from lighttime.plan.file_owner import require_owner
 from lighttime.plan.file_system import attribute_errors
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.mailbox import Mailbox, find_repeated_submission, register_external_bundle
@@ -85,6 +87,7 @@ class EndedNode(MailboxReader):
 
     def lock_mailbox(self, kind: MailboxKind, service: int) -> None:
         """Become the only receiver of a mailbox, until `close`."""
+        require_owner(self._run_directory / MANIFEST_FILE_NAME)
         path = self._acknowledgements.create_file(f"{self._node}-{kind}-{service}")
         if not path.exists():
             self.remove_acknowledged(kind, service)  # raises InputError

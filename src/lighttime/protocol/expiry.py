@@ -51,9 +51,11 @@ class Expiry:
             for stored in holding.select_ranges(0, end):
                 for number in range(stored.first, stored.first + stored.count):
                     holding.select_ranges(number, number + 1)
+        is_handed_over = False
         for bundle_range in holding.select_ranges(0, end):
             if bundle_range.owner is not None and bundle_range.owner.state == STATE_HANDED_OVER:
-                return
+                is_handed_over = True  # a client's bundles with one header all expire together
+                continue
             if group and (
                 holding.is_series or group[-1].first + group[-1].count != bundle_range.first
             ):
@@ -62,7 +64,7 @@ class Expiry:
             group.append(bundle_range)
         if group:
             reports.append(self._replace_with_report(group, RELEASED_EXPIRED))
-        if holding.ranges:
+        if holding.ranges and not is_handed_over:
             self._custodian.schedule_expiry(holding.ranges[0])
         for report in reports:
             self.forwarder.dispatch_range(report, QUEUED_NEW)

@@ -13,6 +13,7 @@ from lighttime.plan.units import describe_size
 from lighttime.scenario.model import Scenario
 
 MAX_STRANDED_FRAGMENTS: Final = 2_000_000  # per source
+MAX_TOTAL_SIZE: Final = 10**18  # of all flows; sums of bytes have 63 bits
 
 
 def _measure_capacities(plan: Plan) -> FloatArray:
@@ -32,6 +33,13 @@ def may_exceed_traffic_limit(plan: Plan) -> bool:
 
 def check_traffic_limit(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]:
     """Return a problem for each source of `plan` that accepts far more than it can ever send."""
+    sizes = [flow.count_bytes(plan.end) for flow in plan.flows]
+    if sum(sizes) > MAX_TOTAL_SIZE:
+        return [
+            f"{scenario.locate_flow(plan.flows[sizes.index(max(sizes))])}: the flows offer "
+            f"{sum(sizes):.3g} B, which exceeds the limit of {MAX_TOTAL_SIZE:.0e} B; check the "
+            "unit of the size"
+        ]
     fragmented_flows: dict[int, dict[int, int]] = {}  # fragment sizes by source and flow index
     for index, flow in enumerate(plan.flows):
         nodes = flow.bundle_source.node, flow.destination.node

@@ -21,9 +21,10 @@ from lighttime.cluster.launch.command_registers import (
 )
 from lighttime.cluster.launch.run_options import MAX_SPEED, MIN_SPEED, parse_speed
 from lighttime.cluster.local.command_log import compute_command_lead
-from lighttime.cluster.manifest import Manifest, open_run, read_manifest
+from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, open_run, read_manifest
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
+from lighttime.plan.file_owner import require_owner
 from lighttime.plan.units import describe_duration, describe_size
 from lighttime.scenario.commands import Command
 from lighttime.scenario.pace import Pace
@@ -157,6 +158,7 @@ class _Submission:
 def _submit_command(run_directory: Path, prepare_command: _CommandPreparer) -> Command:
     with open_run(run_directory, None) as (directory, manifest):
         _check_manifest(manifest)
+        require_owner(run_directory / MANIFEST_NAME)
         register_type = VoterRegister if manifest.layout.hosts else FileRegister
         with contextlib.closing(register_type(directory, manifest)) as register:
             return _Submission(register, manifest, prepare_command).submit_command()

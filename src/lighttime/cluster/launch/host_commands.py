@@ -6,6 +6,7 @@ from pathlib import Path
 from lighttime.cluster.launch.command_registers import VoterRegister
 from lighttime.cluster.manifest import MANIFEST_NAME, open_run
 from lighttime.plan.errors import InputError
+from lighttime.plan.file_owner import require_owner
 from lighttime.scenario.commands import read_commands
 
 
@@ -23,7 +24,9 @@ def fetch_commands(run_directory: Path) -> None:
                 raise InputError(
                     f"{run_directory}: cannot read the commands that the run's hosts have: {error}"
                 ) from error
-            register.record_log(commands)
+            if len(read_commands(directory)) < len(commands):
+                require_owner(run_directory / MANIFEST_NAME)
+                register.record_log(commands)
         if len(read_commands(directory)) < len(commands):
             raise InputError(
                 f"{run_directory}: it lacks commands that the run's hosts have, and is not writable"

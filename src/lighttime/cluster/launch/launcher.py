@@ -52,6 +52,7 @@ from lighttime.plan.cgroup import check_job_count
 from lighttime.plan.directory_pin import restore_paths
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
+from lighttime.plan.file_owner import require_owner
 from lighttime.plan.memory import release_free_memory
 from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.cluster_key import read_key
@@ -153,6 +154,7 @@ class Launcher:
         """End the run at its current plan time."""
         self._stop_requested.set()
         if not self._read_manifest().closed_nodes:
+            require_owner(self.run_directory / MANIFEST_NAME)
             with self._report_unrecorded_stop():
                 update_manifest(self.run_directory, run_id=self._run_id, is_stopping=True)
         self._attach_to_run(None)
@@ -207,6 +209,7 @@ class Launcher:
         if manifest.is_audited:  # the directory may be read-only
             HostState(self.run_directory, manifest.layout.run_id).delete_checkpoints()
             return
+        require_owner(self.run_directory / MANIFEST_NAME)
         self.start_time = time.monotonic() - max(0, time.time() - manifest.origin.start_time)
         with contextlib.ExitStack() as resources:
 

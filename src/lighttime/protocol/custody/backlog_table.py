@@ -56,7 +56,8 @@ class BacklogTable:
         state.restore_rows(np.flatnonzero(~is_lazy))
         self.other_holds = state.list_holds()
         # A lagging node dates a client's bundle by the wall clock, which may be after `now`.
-        self.last_creation_time: int = max([0, *[hold.header.origin for hold in self.other_holds]])
+        origins = [hold.header.origin for hold in self.other_holds]
+        self.last_creation_time: int = max([int(headers["origin"].max(initial=0)), *origins])
 
     def partition_rows(self, by_deadline: bool) -> list[IntArray]:
         """Return the rows of each slice: bundles that a router or a receiver treats alike.
