@@ -8,22 +8,26 @@ in order of priority and due time, with margins, by nodes that see only their ow
 from bisect import bisect_right
 from collections import defaultdict
 from heapq import heapify, heappop, heappush
+from itertools import chain, pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER, UNLIMITED
 from lighttime.plan.flow_table import get_flow_table
-from lighttime.plan.model import Flow, IntArray, Plan
+from lighttime.plan.model import IntArray, Plan
 from lighttime.protocol.forwarding.deadlines import ENDANGERED_EXPIRIES_TABLE
 from lighttime.protocol.routing.policies import PolicyRestrictions
-from lighttime.protocol.routing.search import RouteSearch
+from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key
 from lighttime.protocol.routing.window import GraphWindow
 from lighttime.solvers.resources import AIRTIME_FACTOR
 
 _SAMPLE_COUNT: Final = 1000  # for the bytes, and as many for the submissions
 _STORAGE_INTERVAL_COUNT: Final = 4096
 _MAX_SEARCHES_PER_SAMPLE: Final = 16  # on average; later samples count as lost
+# The routes through this many neighbors are searched for this many samples of a flow.
+_MAX_NEIGHBOR_COUNT: Final = 4
+_ALTERNATIVE_SAMPLE_COUNT: Final = 8
 _NEGLIGIBLE_WAIT_DIVISOR: Final = 100  # of a sample's lifetime
 
 _Hop = tuple[int, int]
@@ -196,6 +200,19 @@ class _Forwarding:
             intervals = slice(sample.time // self._interval, end // self._interval + 1)
             self._free_sizes[sample.node][intervals] -= sample.size
 
+    def add_alternative_hops(self, sample: _Sample) -> None:
+        """Add the timely routes through other neighbors, which its source may prefer."""
+        excluded: dict[int, int] = {}
+        while len(excluded) < _MAX_NEIGHBOR_COUNT and (
+            route := self._search_route(sample, excluded)[1]
+        ):
+            hops = self._list_hops(sample.node, route)
+            self.flow_hops[sample.stream].update(hops)
+            excluded[get_first_hop_key(hops[0][1])] = NEVER
+
+    def _list_hops(self, node: int, route: list[int]) -> list[_Hop]:
+        return list(pairwise([node, *map(self._search.get_receiver, route)]))
+
     def _check_arrival(self, sample: _Sample, arrival: int) -> None:
         lifetime = sample.expiry - sample.created
         if arrival <= min(self._plan.end, sample.created + lifetime / AIRTIME_FACTOR):
@@ -204,13 +221,8 @@ class _Forwarding:
         original = sample._replace(node=node, time=max(0, sample.created), due_time=sample.expiry)
         idle_arrival, route = self._search_route(original, {})
         if arrival - idle_arrival > lifetime // _NEGLIGIBLE_WAIT_DIVISOR:
-            receivers = [*map(self._search.get_receiver, route)]
-            hops = zip([node, *receivers], receivers, strict=False)
-            self.endangered.append(sample._replace(hops=(*sample.hops, *hops)))
-
-
-def _is_at_relay(sample: _Sample, flow: Flow) -> bool:
-    return sample.node not in (flow.source.node, flow.destination.node)
+            hops = (*sample.hops, *self._list_hops(node, route))
+            self.endangered.append(sample._replace(hops=hops))
 
 
 def find_endangered_expiries(
@@ -232,20 +244,24 @@ def find_endangered_expiries(
     max_count = max(1, _SAMPLE_COUNT // max(1, len(sizes)))
     max_size = sum(sizes.values()) // _SAMPLE_COUNT + BUNDLE_HEADER_SIZE
     forwarding = _Forwarding(plan, search, hop_costs)
-    forwarding.forward_samples(
-        [item for stream in sizes for item in _list_samples(plan, stream, max_count, max_size)]
-    )
-    expiries: dict[tuple[int, _Hop], tuple[int, int]] = {}  # by priority and hop
+    samples = {stream: _list_samples(plan, stream, max_count, max_size) for stream in sizes}
+    forwarding.forward_samples([*chain(*samples.values())])
+    if not forwarding.endangered:
+        return {}
+    # By priority and hop: the first creation, the first expiry and the negated last expiry.
+    times: dict[tuple[int, _Hop], IntArray] = defaultdict(lambda: np.array([NEVER, NEVER, 0]))
     for sample in forwarding.endangered:
-        flow = plan.flows[sample.stream]
-        # At a relay, even a bundle that expires earlier displaces it, by choosing that relay.
-        time = sample.created if _is_at_relay(sample, flow) else sample.expiry
         for hop in forwarding.busy_hops.intersection(sample.hops):
-            first, last = expiries.get((flow.priority, hop), (NEVER, 0))
-            expiries[flow.priority, hop] = min(first, time), max(last, sample.expiry)
+            key = -sample.negated_priority, hop
+            times[key] = np.minimum(times[key], [sample.created, sample.expiry, -sample.expiry])
     table = np.repeat([[NEVER], [0]], len(plan.flows), axis=1)
-    for stream in streams:
-        for hop in forwarding.flow_hops[stream]:
-            first, last = expiries.get((plan.flows[stream].priority, hop), (NEVER, 0))
-            table[:, stream] = min(first, table[0, stream]), max(last, table[1, stream])
+    for stream in streams & samples.keys():
+        for sample in samples[stream][:: len(samples[stream]) // _ALTERNATIVE_SAMPLE_COUNT + 1]:
+            forwarding.add_alternative_hops(sample)
+        if hops := forwarding.flow_hops[stream]:
+            priority = plan.flows[stream].priority
+            created, expiry, negated_end = np.min([times[priority, hop] for hop in hops], axis=0)
+            # On a single path, a bundle precedes those that expire later in any case.
+            has_one_path = len(dict(hops)) == len(hops)
+            table[:, stream] = expiry if has_one_path else created, -negated_end
     return {ENDANGERED_EXPIRIES_TABLE: table} if table[1].any() else {}

@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from lighttime.plan.constants import BULK, BUNDLE_HEADER_SIZE, BUNDLE_STORAGE_OVERHEAD, EXPEDITED
+from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
@@ -90,9 +91,20 @@ def build_reservation_table(
     ):
         return None
     plan = replace(plan, flows=limit_fragment_sizes(plan, settings, tables))
-    planner = _Planner(plan, settings, search, tables["hop_costs"].tolist())
-    if planner.fits_cheapest_routes():
-        return {}
+    # Deadlines may order the submissions only if each of them then has a path.
+    for uses_deadlines in (True, False) if get_flow_table(plan).deadline_streams else (False,):
+        planner = _Planner(plan, settings, search, tables["hop_costs"].tolist(), uses_deadlines)
+        if planner.fits_cheapest_routes():
+            return {}
+        best = _search_best_schedule(planner)
+        if len(best.paths) == len(planner.due_times):
+            break
+    if not best.paths or _favors_minority(best.paths, list(planner.due_times)):
+        return None
+    return {"reservations": _tabulate_paths(*best)}
+
+
+def _search_best_schedule(planner: "_Planner") -> _Schedule:
     submissions = list(planner.due_times)
     best = planner.search_schedule(_ONE_WINDOW)
     if len(best.paths) < len(submissions) - _MAX_UNRESERVED_COUNT:
@@ -104,14 +116,12 @@ def build_reservation_table(
         if len(best.paths) < len(submissions):
             other = planner.search_schedule(strategy)
             best = other if len(other.paths) == len(submissions) else best
-    if not best.paths or _favors_minority(best.paths, submissions):
-        return None
     if len(best.paths) == len(submissions) and (late_count := planner.count_late(best.paths)):
         max_count = late_count // _MIN_LATENESS_GAIN
         other = planner.search_schedule(_TIMELY, max_count)
         if len(other.paths) == len(submissions) and planner.count_late(other.paths) <= max_count:
             best = other
-    return {"reservations": _tabulate_paths(*best)}
+    return best
 
 
 def _favors_minority(paths: _Paths, submissions: list[Submission]) -> bool:
@@ -157,7 +167,12 @@ def _list_submissions(plan: Plan, settings: Settings) -> list[Submission]:
 
 class _Planner:
     def __init__(
-        self, plan: Plan, settings: Settings, search: RouteSearch, hop_costs: list[int]
+        self,
+        plan: Plan,
+        settings: Settings,
+        search: RouteSearch,
+        hop_costs: list[int],
+        uses_deadlines: bool,
     ) -> None:
         self._plan, self._settings, self._windows = plan, settings, search.windows
         # The next hop by node, for each submission that has a timely route.
@@ -175,7 +190,8 @@ class _Planner:
                 latency = flow.get_deadlines(np.array([item.sequence])).item(0)
                 due_time = min(flow.get_time(item.sequence) + latency, item.deadline)
                 # A deadline that even the cheapest route misses gives no precedence.
-                self.due_times[item] = due_time if arrival <= due_time else item.deadline
+                is_timely = uses_deadlines and arrival <= due_time
+                self.due_times[item] = due_time if is_timely else item.deadline
 
     def count_late(self, paths: _Paths) -> int:
         return sum(path[-1].arrival > self.due_times[item] for item, path in paths.items())
