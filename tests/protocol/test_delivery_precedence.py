@@ -180,3 +180,30 @@ def test_restarts_discard_little_of_a_product(node):
     flow = make_products("orbiter", 1, 100 * MEGABYTE, lifetime=86_400)
     crashes = [(node, hour * HOUR, 60) for hour in range(3, 24, 3)]
     assert count_delivered(make_scenario(contacts, [flow], crashes=crashes)) == [1]
+
+
+def test_deadline_takes_no_quota_of_a_lower_priority():
+    """The images can take either relay, and the bulk at the early one needs all of its pass."""
+    contacts = [
+        *make_bidirectional_contacts("early", "earth", 12_000, 12_900, 200_000, 60),
+        *make_bidirectional_contacts("late", "earth", 30_000, 33_600, 200_000, 60),
+        *make_bidirectional_contacts("rover", "early", 5000, 5900, 200_000, 0.01),
+        *make_bidirectional_contacts("rover", "late", 8000, 8900, 200_000, 0.01),
+    ]
+    options = {"size": 10_000, "interval": 2, "lifetime": 40_000}
+    flows = [
+        make_products("rover", 1200, deadline=15_000, **options),
+        make_products("early", 2000, priority=BULK, **options),
+    ]
+    assert count_delivered(make_scenario(contacts, flows, end=50_000)) == [1200, 2000]
+
+
+@pytest.mark.parametrize("deadline", [None, 1600])
+def test_deadline_keeps_the_copies_that_precede_bulk_in_the_last_pass(deadline):
+    """No repair can follow the pass, so a product without a copy is lost."""
+    contacts = make_bidirectional_contacts("orbiter", "earth", 0, 900, 1e6, 600, 0.002)
+    flows = [
+        make_products("orbiter", 3, 5 * MEGABYTE, lifetime=3000, deadline=deadline),
+        make_products("orbiter", 4000, 30_000, interval=0.01, priority=BULK),
+    ]
+    assert count_delivered(make_scenario(contacts, flows, end=5000, **NO_PLANNER))[0] == 3

@@ -12,7 +12,7 @@ from typing import NamedTuple
 TRAFFIC_END, LAST_START, PLAN_END = 24_000, 46_000, 54_000
 RETURN_RATE, GROUND_RATE = 256_000, 1_000_000_000
 LIFETIMES = (5400, 10_800, 18_000, 28_800, 43_200, None, None)
-MAX_FRAGMENT_COUNT = 1000  # of a flow; limits the replay's time
+MAX_FLOW_SIZE = 1e9  # limits the replay's time
 CONTACT_HEADER = "source,destination,start (s),end (s),rate (bit/s),delay (s),loss,link type"
 
 
@@ -31,8 +31,12 @@ class Contact(NamedTuple):
 
 
 class RandomPlan:
-    def __init__(self, seed: int) -> None:
-        self._seed = seed
+    """Another `variant` has other segment losses, and its flows start a few seconds later."""
+
+    def __init__(self, seed: int, variant: int = 0) -> None:
+        self._loss_seed, self._start_delay = seed + variant * 1_000_000, 7 * variant
+        # Only such rates permit fragments above 1 MB.
+        self._rate_factor = 40 if seed % 10 == 9 else 1
         self._random = random = Random(seed)
         self._contacts: list[Contact] = []
         self._nodes: dict[str, dict] = {}
@@ -59,12 +63,14 @@ class RandomPlan:
 
     def _add_link(self, sender, receiver, passes, rate, delay, loss, link_type) -> float:
         """Add `passes` in both directions, and return their volume toward `receiver`."""
+        rate = int(min(GROUND_RATE, rate * self._rate_factor))
         contacts = [
-            Contact(sender, receiver, *times, int(rate), delay, loss, link_type) for times in passes
+            Contact(sender, receiver, *times, rate, delay, loss, link_type) for times in passes
         ]
+        return_rate = RETURN_RATE if self._rate_factor == 1 else rate
         self._contacts += contacts
         self._contacts += [
-            item._replace(source=receiver, destination=sender, rate=RETURN_RATE)
+            item._replace(source=receiver, destination=sender, rate=return_rate)
             for item in contacts
         ]
         for node in (sender, receiver):
@@ -116,7 +122,7 @@ class RandomPlan:
     ) -> None:
         random = self._random
         count = random.choice([3, 8, 20, 60, 1200])
-        size = int(min(total_size, MAX_FRAGMENT_COUNT * 1e6) / count) + 1
+        size = int(min(total_size, MAX_FLOW_SIZE * min(8, self._rate_factor)) / count) + 1
         flow = self._add_flow(source, destination, size=size, count=count)
         flow["priority"] = random.choice(["bulk", *["normal"] * 5])
         if lifetime := random.choice(LIFETIMES):
@@ -138,7 +144,7 @@ class RandomPlan:
             "destination": f"{destination}:{service}",
             "size": size,
             "count": count,
-            "start": random.randint(0, 4000),
+            "start": random.randint(0, 4000) + self._start_delay,
             "interval": round(duration / count, 3),
         }
         self._tables["flows"].append(flow)
@@ -153,7 +159,7 @@ class RandomPlan:
         ]
 
     def write_files(self, directory: Path, has_deadlines: bool = True) -> None:
-        lines = [f"seed = {self._seed}", f"end = {PLAN_END}"]
+        lines = [f"seed = {self._loss_seed}", f"end = {PLAN_END}"]
         lines += ["[files]", 'planned_contacts = "contacts.csv"']
         for name, rows in {"nodes": list(self._nodes.values()), **self._tables}.items():
             for row in rows:

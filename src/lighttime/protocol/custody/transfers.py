@@ -139,10 +139,13 @@ class Transfer(Timer):
             charge = 0
             self._is_in_flight = False
         expedited_distance = table.expedited.open_transfer(self.session, ranges[0])
-        has_deadline = False
+        has_deadline, hop_expiry = False, NEVER
         unit_size = 0
         for bundle_range in ranges:
-            has_deadline = has_deadline or bundle_range.lead_time > 0
+            if bundle_range.lead_time:
+                has_deadline = True
+                hop_expiry = min(hop_expiry, deadline + bundle_range.lead_time)
+            hop_expiry = min(hop_expiry, bundle_range.expiry)
             unit_size = max(unit_size, bundle_range.encoded_size)
             if not bundle_range.has_fallback:
                 unit_size = max(unit_size, bundle_range.holding.total_length)
@@ -165,12 +168,19 @@ class Transfer(Timer):
             holding.link_mask,
             self,
         )
+        if has_deadline and self._find_second_repair_arrival() > hop_expiry:
+            deadline, has_deadline = hop_expiry, False  # copies must serve the delivery instead
         self.export.expiry, self.export.has_deadline = deadline, has_deadline
         self.export.unit_size = unit_size if key else 0  # only `balanced` has keys
         if not table.span.can_answer(self.start_time) and table.span.policy.uses_probes:
             deadline = table.signals.find_signal_deadline(self.start_time)
             self.export.is_unconfirmable = deadline >= NEVER
         self.export.start(use)
+
+    def _find_second_repair_arrival(self) -> int:
+        round_trip = self._table.span.round_trip
+        time = round_trip.find_reply_deadline(round_trip.find_reply_deadline(self.start_time))
+        return round_trip.outbound.find_arrival(time)
 
     def start_fixed_timer(self, deadline: int) -> None:
         if not self.is_closed:

@@ -208,6 +208,7 @@ class ClassPlan:
         if (
             route is not None
             and route.arrival <= due_time
+            and finder.search is self._router.search  # else other nodes' quotas may need it
             and not finder.add_outages(route, {})
             and not any(hop.window in finder.unsafe_windows for hop in route.hops)
         ):

@@ -15,7 +15,7 @@ from lighttime.protocol.routing.search import get_node_key
 from lighttime.protocol.routing.window import GraphWindow
 
 _MAX_WINDOW_COUNT: Final = 64  # that are examined; each costs one search
-_ONWARD_MARGIN_LATENCIES: Final = 4  # two round trips on each later hop
+_ONWARD_MARGIN_LATENCIES: Final = 4  # two round trips on each later hop with loss
 
 
 class _OutboundWindow(GraphWindow):
@@ -32,6 +32,7 @@ class _OutboundWindow(GraphWindow):
         self.loss: float = router.losses[self.first_row]
         self.arrival = self._ready_time = max(now, self.start) + self.latency
         self.onward_latency = 0
+        self.lossy_latency = 0  # of those with loss
         self._hop_cost = graph.MIN_HOP_COST  # of the search for `arrival`
         is_final = self.receiver == capacity.destination
         if (
@@ -48,8 +49,8 @@ class _OutboundWindow(GraphWindow):
     def can_arrive(
         self, capacity: OutboundCapacity, now: int, expiry: int, latency_count: int
     ) -> bool:
-        """Return whether it arrives `latency_count` times `onward_latency` before `expiry`."""
-        while self.arrival + latency_count * self.onward_latency > expiry:
+        """Return whether it arrives `latency_count` times `lossy_latency` before `expiry`."""
+        while self.arrival + latency_count * self.lossy_latency > expiry:
             if self._hop_cost == graph.MIN_HOP_COST or self._ready_time > expiry:
                 return False
             self._hop_cost = graph.MIN_HOP_COST
@@ -67,7 +68,9 @@ class _OutboundWindow(GraphWindow):
             hop_cost=self._hop_cost,
             lookahead=self._ready_time - now,
         )
-        self.onward_latency = sum([GraphWindow(search, window).latency for window in windows])
+        hops, losses = [GraphWindow(search, window) for window in windows], capacity.router.losses
+        self.onward_latency = sum([hop.latency for hop in hops])
+        self.lossy_latency = sum([hop.latency for hop in hops if losses[hop.first_row]])
 
 
 class OutboundCapacity:
@@ -147,7 +150,7 @@ class OutboundCapacity:
             for window in windows:
                 if not window.can_arrive(self, self._now, expiry, latency_count):
                     continue
-                margin = latency_count * window.onward_latency
+                margin = latency_count * window.lossy_latency
                 first = max(start, window.start)
                 end = min(window.end, expiry - window.latency - window.onward_latency - margin)
                 if end <= first:

@@ -55,8 +55,7 @@ class RouteFinder:
         self.now = now
         self.destination = holding.destination
         self.priority = holding.priority
-        is_urgent = holding.priority == EXPEDITED or head.lead_time > 0
-        self.search = router.search if is_urgent else router.spare_search
+        self.search = router.search if holding.priority == EXPEDITED else router.spare_search
         self.cost_index = 1 if holding.priority == EXPEDITED else 0
         self.basis = BASIS_CHEAPEST  # the reason for the latest route
         self.search_count = 0  # from this node
