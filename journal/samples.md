@@ -20,3 +20,13 @@ Only additions resolve it again. A cancellation moves no fault, because `late` w
 
 In the planned contacts, the nodes know of it from the start, and a planner can use that before the present. It therefore joins the `[branch]`.
 A scenario with only `[[changes]]` has no present, so there it joins the file that has its template.
+
+## Stated and drawn values
+
+| Question | Options | Chosen |
+|---|---|---|
+| An actual or measured rate, and a declared `rate_factor` | Overwriting erases the spread. Multiplying applies the factor twice, because the stated rate is often one of its draws. | A rate inside the declared range is a draw. One outside replaces the mean, but never raises a declared factor. |
+| Actual and measured values that both depart from the plan | The measured median erased a slower actual pass. | The worse one. |
+| Time that neither lists, such as a candidate | Planned values verified one pass where two were needed. | The link's median deviation. From `actual_contacts` only if it is for the worse, because a user copies the requested rate into that file. |
+| Recorded outages, and an error model | Drawing on top of them counts the damage twice in generated scenarios, whose actual contacts are one draw of the model. Replacing them lets `lost = "0.1%"` hide an outage under which half of all runs miss. Half of the samples of each kind would pass a miss rate of 6%. | Validation replays its seeds in both ways, and states the worse count. That doubles its replays if there are recorded outages, an error model and random losses, as in `halcyon`. |
+| An extension in a branch | As a pass of its own, it survived when its pass was lost. Redrawing the joined pass would unpair the options. | It has its pass's draws. |

@@ -14,6 +14,7 @@ from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.remedies.replay import list_candidate_changes, try_remedies
 from tests.support.commands import capture_command
 from tests.support.pass_plans import build_orbiter, list_passes, make_product, measure_scenario
+from tests.support.whatif import compare_inline
 
 LOG_TITLES = "source,destination,start (s),end (s),volume (MB)"
 
@@ -106,8 +107,7 @@ def test_report_edits_the_change_that_overrides_its_settings():
     ("command", "name", "arguments"),
     [
         ("whatif", "options/a", ["options.toml"]),
-        ("passes", "options/a", []),
-        ("tune", "remedies/a", []),
+        ("passes", "options/request", []),
         ("sweep", "minimums/a", []),
         ("calibrate", "scenario", ["log.csv"]),
     ],
@@ -122,3 +122,21 @@ def test_input_inside_the_replaced_outputs_is_refused(tmp_path, capsys, command,
     status, output = capture_command(capsys, command, *paths, "--out", tmp_path)
     assert status == 2 and "this input would be replaced" in output
     assert (tmp_path / name / "scenario.toml").exists()
+
+
+def test_input_option_stays_beside_the_new_options(tmp_path):
+    scenario = build_orbiter(list_passes((2000, 2400)))
+    compare_inline(scenario, [{"name": "a"}, {"name": "b"}], tmp_path, at=500, seed_count=1)
+    for _ in range(2):
+        compare_inline(tmp_path / "options/a", [{"name": "c"}], tmp_path, at=500, seed_count=1)
+    assert {path.name for path in (tmp_path / "options").iterdir()} == {"a", "c"}
+    assert (tmp_path / "previous/options/b/scenario.toml").exists()
+
+
+def test_remedy_does_not_replace_the_remedy_that_is_tuned(tune, tmp_path):
+    path = tmp_path / "remedies/extended-passes"
+    save_scenario(build_orbiter(list_passes((2000, 2006))), path)
+    (tmp_path / "trials.jsonl").touch()
+    assert "remedies/extended-passes-2." in " ".join(list_verdicts(tune(path)))
+    assert not measure_scenario(load_scenario(path)).is_on_time
+    assert measure_scenario(load_scenario(f"{path}-2")).is_on_time

@@ -71,10 +71,15 @@ def find_unused_path(path: Path) -> Path:
     return next(candidate for candidate in paths if not candidate.exists())
 
 
+def is_input_directory(scenario: Scenario, path: Path) -> bool:
+    """Return whether `scenario` was loaded from `path`, or from within it."""
+    return bool(scenario.source_path) and Path(scenario.source_path).is_relative_to(path.resolve())
+
+
 def check_scenario_path(scenario: Scenario, directory: Path, output_names: Iterable[str]) -> None:
-    """Raise `InputError` if `archive_outputs` would move the files of `scenario`."""
-    for name in output_names if scenario.source_path else ():
-        if Path(scenario.source_path).is_relative_to(directory.resolve() / name):
+    """Raise `InputError` if one of the outputs would replace the files of `scenario`."""
+    for name in output_names:
+        if is_input_directory(scenario, directory / name):
             raise InputError(
                 f"{scenario.source_path}: this input would be replaced with {directory / name}; "
                 "choose another --out"
@@ -103,10 +108,19 @@ def lock_output_directory(
         yield
 
 
-def archive_outputs(directory: Path, output_names: Iterable[str]) -> None:
-    """Move earlier outputs, which the user may have edited, to a new subdirectory."""
+def archive_outputs(
+    directory: Path, output_names: Iterable[str], scenario: Scenario | None = None
+) -> None:
+    """Move earlier outputs, which the user may have edited, to a new subdirectory.
+
+    The subdirectory of an output that has the input `scenario` stays.
+    """
     previous_directory = find_unused_path(directory / "previous")
-    for name in output_names:
-        if (directory / name).exists():
-            previous_directory.mkdir(exist_ok=True)
-            (directory / name).rename(previous_directory / name)
+    for path in filter(Path.exists, (directory / name for name in output_names)):
+        paths = [path]
+        if scenario and is_input_directory(scenario, path):
+            paths = [item for item in path.iterdir() if not is_input_directory(scenario, item)]
+        for item in paths:
+            target = previous_directory / item.relative_to(directory)
+            target.parent.mkdir(parents=True, exist_ok=True)
+            item.rename(target)

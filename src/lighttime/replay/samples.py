@@ -1,6 +1,5 @@
 """Samples: the scenario with other losses and outages."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from functools import reduce
 from typing import Final
@@ -11,18 +10,21 @@ import xxhash
 
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.settings_file import list_hop_names
-from lighttime.scenario.changes import Change, change_scenario
-from lighttime.scenario.conditions import LinkModel
-from lighttime.scenario.damage import (
-    apply_fault,
-    bound_rates,
-    sample_actual_contacts,
+from lighttime.scenario.branch_samples import (
+    list_seed_branches,
+    sample_contacts,
+    tabulate_link_values,
 )
+from lighttime.scenario.changes import Change, change_scenario
+from lighttime.scenario.conditions import ErrorModel, LinkModel
+from lighttime.scenario.damage import apply_fault, bound_rates
 from lighttime.scenario.intervals import (
     clip_to_windows,
     overlay_contacts,
     remove_windows,
+    subtract_contacts,
 )
+from lighttime.scenario.link_values import apply_link_values, transfer_link_values
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.resolve import TableBuilder, build_run_config
 from lighttime.scenario.run_config import RunConfig
@@ -42,21 +44,6 @@ class Sample(msgspec.Struct, frozen=True):
 def list_link_names(plan: Plan) -> list[str]:
     pairs = zip(list_hop_names(plan), plan.link_type.tolist(), strict=True)
     return [f"{hop} ({plan.link_types[link_type]})" for hop, link_type in pairs]
-
-
-def _apply_corrections(
-    table: ContactTable, planned: ContactTable, corrected: ContactTable
-) -> ContactTable:
-    """Return the planned time of `table`, with each value of `corrected` that is not as planned."""
-    corrected, planned_rows = clip_to_windows(
-        corrected, planned.offsets, planned.start, planned.end
-    )
-    table, rows = clip_to_windows(table, corrected.offsets, corrected.start, corrected.end)
-    for name in _MEASURED_COLUMNS:
-        values = getattr(corrected, name)[rows]
-        is_corrected = values != getattr(planned, name)[planned_rows[rows]]
-        getattr(table, name)[is_corrected] = values[is_corrected]
-    return table
 
 
 @dataclass(frozen=True)
@@ -86,11 +73,18 @@ class SampleModel:
         """Return the plan without outages, with the best rate and delay that any sample has."""
         plan, scenario = self.corrected_plan, self.scenario
         table, tables = plan.contacts, [*self.measured_rates]
-        if scenario.error_model.has_rate_factors:
+        stated = [tabulate_link_values(scenario, self.contacts)] if scenario.actual else []
+        if (model := self._build_error_model(is_recorded=False)).has_rate_factors:
             tables += filter(None, [self.contacts])  # some samples have measured rates instead
-            table = bound_rates(plan, table, scenario.error_model, 1)
-        if scenario.actual:
-            tables.append(self._sample_contacts(self.corrected_sample) or scenario.actual)
+            past_models = [scenario.error_model] * bool(list_seed_branches(scenario))
+            table, *others = (
+                apply_link_values(bound, scenario.plan, values, item)
+                for item in (model, *past_models)
+                for bound in [bound_rates(plan, scenario.plan.contacts, item, 1)]
+                for values in (self.contacts or scenario.plan.contacts, *stated)
+            )
+            tables += others
+        tables += stated
         if faults := [fault for fault in scenario.faults if not fault.outage]:
             tables.append(reduce(apply_fault, faults, table))
         for other in tables:
@@ -110,15 +104,20 @@ class SampleModel:
     def has_random_outages(self) -> bool:
         return self.scenario.error_model.has_outages or bool(self.link_models)
 
+    def _has_random_losses(self) -> bool:
+        """Return whether the replays of the same contacts can differ by their seed."""
+        scenario = self.scenario
+        tables = scenario.plan.contacts, scenario.actual, self.contacts
+        return (
+            scenario.settings.loss_model != "poisson"
+            or bool(scenario.error_model.crashes)
+            or any(table.loss.any() for table in tables if table)
+            or any(fault.loss for fault in scenario.faults)
+        )
+
     def is_random(self) -> bool:
         """Return whether samples with different seeds can differ."""
-        tables = self.scenario.plan.contacts, self.scenario.actual, self.contacts
-        return (
-            self.has_random_outages()
-            or bool(self.scenario.error_model.crashes)
-            or any(table.loss.any() for table in tables if table)
-            or any(fault.loss for fault in self.scenario.faults)
-        )
+        return self.has_random_outages() or self._has_random_losses()
 
     @property
     def own_sample(self) -> Sample:
@@ -130,8 +129,8 @@ class SampleModel:
         """The scenario itself, with the measured delays, rates and losses."""
         return Sample(self.scenario.seed, is_recorded=True, is_corrected=self.has_corrections())
 
-    def replace_scenario(self, scenario: Scenario, changes: Sequence[Change]) -> "SampleModel":
-        """Return the model of `scenario`, which is `self.scenario` with `changes`.
+    def replace_scenario(self, scenario: Scenario) -> "SampleModel":
+        """Return the model of `scenario`, which is `self.scenario` with further changes.
 
         `scenario` may lack links that have no contacts, and have further ones.
         """
@@ -148,12 +147,8 @@ class SampleModel:
 
         contacts = self.contacts
         if contacts:
-            corrected = Scenario("", replace(self.corrected_plan, schedule=None))
-            additions = (Change("", added_contacts=item.added_contacts) for item in changes)
-            contacts = select_links(reduce(change_scenario, additions, corrected).plan.contacts)
-            usable = scenario.plan.contacts  # added passes can reallocate antennas
-            contacts = overlay_contacts(usable, contacts)
-            contacts, _ = clip_to_windows(contacts, usable.offsets, usable.start, usable.end)
+            planned = select_links(self.scenario.plan.contacts)
+            contacts = transfer_link_values(scenario.plan.contacts, planned, select_links(contacts))
         return replace(
             self,
             scenario=scenario,
@@ -169,7 +164,9 @@ class SampleModel:
         scenario = self.scenario
         if sample.stress:  # first, because this restores the actual contacts of a branch
             scenario = change_scenario(scenario, sample.stress)
-        return replace(scenario, actual=self._sample_contacts(sample), seed=sample.seed)
+        if (actual := self._sample_contacts(sample)) is None:
+            return replace(scenario, seed=sample.seed)
+        return replace(scenario, actual=actual, is_sampled=True, seed=sample.seed)
 
     def resolve_scenario(
         self,
@@ -187,6 +184,25 @@ class SampleModel:
         keys = (f"{seed} {purpose} {index}".encode() for index in range(count))
         return [Sample(xxhash.xxh3_64_intdigest(key) & MAX_SEED) for key in keys]
 
+    def draw_validation_samples(self, seed: int, purpose: str, count: int) -> list[Sample]:
+        """Return `draw_samples`, each followed by its recorded sample if that can be worse.
+
+        `lighttime run` keeps the outages of the actual contacts, which drawn samples replace.
+        """
+        samples, scenario = self.draw_samples(seed, purpose, count), self.scenario
+        has_both_kinds = self.has_random_outages() and self._has_random_losses()
+        if not (scenario.actual and has_both_kinds) or list_seed_branches(scenario):
+            return samples
+        outages = subtract_contacts(scenario.plan.contacts, scenario.actual)
+        if not (len(outages.start) or scenario.error_model.has_rate_factors):
+            return samples
+        recorded = self.corrected_sample
+        return [
+            item
+            for sample in samples
+            for item in (sample, msgspec.structs.replace(recorded, seed=sample.seed))
+        ]
+
     def list_observed_samples(self) -> list[Sample]:
         """Return the outages and link values that did happen, and that drawn samples lack."""
         samples = [self.own_sample] if self.scenario.actual and self.has_random_outages() else []
@@ -194,27 +210,31 @@ class SampleModel:
         run_indexes = range(len(self.measured_outages))
         return samples + [Sample(self.scenario.seed, run_index=index) for index in run_indexes]
 
+    def _build_error_model(self, is_recorded: bool) -> ErrorModel:
+        """Add the learned rules. A recorded sample keeps its damage, and gets only their rates."""
+        rules = [rule for rule in self.link_models if rule.rate_factor or not is_recorded]
+        model = self.scenario.error_model
+        return msgspec.structs.replace(model, links=model.links + rules)
+
     def _sample_contacts(self, sample: Sample) -> ContactTable | None:
-        """Return the sample's actual contacts. Only this method applies measured values."""
-        is_measured = self.contacts or self.link_models or self.measured_outages
-        is_drawn_by_run = not (is_measured or self.scenario.actual)
-        if is_drawn_by_run or (sample.is_recorded and not sample.is_corrected):
-            return self.scenario.actual
-        table, planned = self._sample_outages(sample), self.scenario.plan.contacts
-        if self.contacts:
-            table = _apply_corrections(table, planned, self.contacts)
-        if sample.run_index is not None and self.measured_rates:
+        """Return the sample's actual contacts, or None for those of `lighttime run --seed`."""
+        scenario = self.scenario
+        if sample.run_index is not None:
+            table = tabulate_link_values(scenario, self.contacts)
+            table = remove_windows(table, *self.measured_outages[sample.run_index])
+            if not self.measured_rates:
+                return table
             rates = self.measured_rates[sample.run_index]
             parts, rows = clip_to_windows(table, rates.offsets, rates.start, rates.end)
-            table = overlay_contacts(table, replace(parts, rate=rates.rate[rows]))
-        return table
-
-    def _sample_outages(self, sample: Sample) -> ContactTable:
-        scenario, plan = self.scenario, self.scenario.plan
-        if sample.run_index is not None:
-            return remove_windows(plan.contacts, *self.measured_outages[sample.run_index])
-        if scenario.actual and (sample.is_recorded or not self.has_random_outages()):
-            return scenario.actual
-        rules = scenario.error_model.links + ([] if sample.is_recorded else self.link_models)
-        error_model = msgspec.structs.replace(scenario.error_model, links=rules)
-        return sample_actual_contacts(plan, error_model, sample.seed)
+            return overlay_contacts(table, replace(parts, rate=rates.rate[rows]))
+        is_measured = bool(self.contacts or self.link_models)
+        replaces_actual = scenario.actual and not list_seed_branches(scenario)
+        if not (sample.is_corrected if sample.is_recorded else is_measured or replaces_actual):
+            return None
+        return sample_contacts(
+            scenario,
+            sample.seed,
+            future_model=self._build_error_model(sample.is_recorded),
+            measured=self.contacts,
+            is_recorded=sample.is_recorded,
+        )

@@ -81,7 +81,7 @@ def build_trial_model(model: SampleModel, trial: Trial) -> SampleModel:
     else:
         scenario = reduce(change_scenario, trial.plan_changes, model.scenario)
         scenario = replace(scenario, settings=trial.settings)
-    return model.replace_scenario(scenario, trial.plan_changes)
+    return model.replace_scenario(scenario)
 
 
 def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:

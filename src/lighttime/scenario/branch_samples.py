@@ -1,10 +1,12 @@
-"""The random input of a scenario with branches: one seed before a branch, another after it.
+"""The random input of a sample: one seed before a branch, another after it.
 
 Every draw refers to the passes and links of the scenario without the changes, so that all changes
-get the same damage and losses wherever they keep a contact.
+get the same damage and losses wherever they keep a contact. journal/samples.md has the reasons.
 """
 
-from functools import reduce
+from collections.abc import Callable
+from dataclasses import replace
+from functools import cache, partial, reduce
 from typing import Final
 
 import numpy as np
@@ -13,20 +15,33 @@ from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.scenario.branches import get_base_scenario, get_past_scenario
 from lighttime.scenario.change_types import Branch
 from lighttime.scenario.contact_list import compute_link_keys
-from lighttime.scenario.damage import draw_damage, draw_rates, remove_damage, sample_crashes
+from lighttime.scenario.damage import (
+    draw_damage,
+    draw_rates,
+    remove_damage,
+    sample_actual_contacts,
+    sample_crashes,
+)
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import (
+    clip_to_windows,
     find_passes,
     overlay_contacts,
     select_rows,
     splice_contacts,
     subtract_contacts,
 )
-from lighttime.scenario.model import MAX_SEED, Scenario
+from lighttime.scenario.link_values import (
+    apply_link_values,
+    select_worse_values,
+    transfer_link_values,
+)
+from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
 from lighttime.scenario.outages import Past, draw_outages
 from lighttime.scenario.partial_files import describe_links, find_logged_period
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import Crash
+from lighttime.scenario.tracks import find_tracks
 
 _MAX_DRAW_COUNT: Final = 16  # per pass in progress; it stays intact after that many contradictions
 _SEED_STRIDE: Final = 0x9E3779B97F4A7C15
@@ -38,8 +53,20 @@ def _list_schedules(scenario: Scenario) -> list[Plan]:
     return [item.plan.get_scheduled_plan() for item in (*scenarios, scenario)]
 
 
-def _list_seed_branches(scenario: Scenario) -> list[Branch]:
+def list_seed_branches(scenario: Scenario) -> list[Branch]:
+    """Return the branches whose past all seeds share."""
     return [branch for branch in scenario.list_branches() if not branch.keeps_seed]
+
+
+def _find_draw_times(base: Plan, passes: ContactTable, added: ContactTable) -> IntArray:
+    """Return the time that keys each draw for `added`. An extension fails as its pass does."""
+    times = added.start.copy()
+    padded = replace(added, start=added.start - 1, end=added.end + 1)
+    parts, rows = clip_to_windows(padded, passes.offsets, passes.start, passes.end)
+    if len(rows):
+        indexes = clip_to_windows(parts, padded.offsets, padded.start, padded.end)[1]
+        times[indexes] = passes.start[find_tracks(base, passes)][rows]
+    return times
 
 
 def _draw_branch_damage(scenario: Scenario, seed: int, times: IntArray) -> ContactTable:
@@ -49,7 +76,10 @@ def _draw_branch_damage(scenario: Scenario, seed: int, times: IntArray) -> Conta
     damage = select_rows(passes, np.arange(0))
     for plan in later_plans:
         if len((added := subtract_contacts(plan.contacts, known_contacts)).start):
-            damage = overlay_contacts(damage, draw_damage(base, find_passes(added), model, seed))
+            added_passes = find_passes(added)
+            draw_times = _find_draw_times(base, passes, added_passes)
+            drawn = draw_damage(base, added_passes, model, seed, draw_times)
+            damage = overlay_contacts(damage, drawn)
             known_contacts = overlay_contacts(known_contacts, added)
     for index in range(_MAX_DRAW_COUNT):
         drawn = draw_damage(base, passes, model, (seed + index * _SEED_STRIDE) & MAX_SEED)
@@ -70,6 +100,8 @@ def _draw_contacts(
     scenario: Scenario, seed: int, times: IntArray, past: Past | None
 ) -> ContactTable:
     """Return the planned contacts with the damage, the outages and the rates of `seed`."""
+    if not scenario.list_branches():
+        return sample_actual_contacts(scenario.plan, scenario.error_model, seed)
     plans, model = _list_schedules(scenario), scenario.error_model
     damage = _draw_branch_damage(scenario, seed, times)
     if model.outages:
@@ -81,12 +113,13 @@ def _draw_contacts(
     return draw_rates(plans[0], table, passes, model, seed)
 
 
-def _has_log_ended(base: Scenario, time: int) -> bool:
-    """Return whether `base` has planned passes after `time`, and actual contacts without any."""
-    if base.actual is None:
+def _has_log_ended(scenario: Scenario, time: int) -> bool:
+    """Return whether the scenario's files have planned passes after `time`, but no actual ones."""
+    own = get_past_scenario(scenario, 0)
+    if own.actual is None:
         return False
-    tables = base.actual, base.plan.contacts
-    logged_end, planned_end = (find_logged_period(base.plan, table)[1] for table in tables)
+    tables = own.actual, own.plan.contacts
+    logged_end, planned_end = (find_logged_period(own.plan, table)[1] for table in tables)
     return logged_end <= time < planned_end
 
 
@@ -107,31 +140,75 @@ def _find_open_outages(
     return select_rows(outages, np.flatnonzero(is_open))
 
 
-def sample_branch_contacts(scenario: Scenario, seed: int) -> ContactTable:
-    """Return the actual contacts before faults. An outage in progress lasts as in the past."""
-    branches = _list_seed_branches(scenario)
-    first_seed, *later_seeds = *(branch.past_seed for branch in branches), seed
-    contacts = scenario.actual or scenario.plan.contacts
-    if scenario.error_model.has_outages and not scenario.actual:
-        times = np.zeros(len(scenario.plan.link_source), np.int64)
-        contacts = _draw_contacts(scenario, first_seed, times, None)
-    for branch, later_seed in zip(branches, later_seeds, strict=True):
-        contacts = _draw_future(scenario, branch, later_seed, contacts)
+def tabulate_link_values(scenario: Scenario, measured: ContactTable | None) -> ContactTable:
+    """Return the planned time, with the values of the actual contacts and of `measured`.
+
+    Time that the actual contacts lack has its link's median, unless they are a log of the past.
+    """
+    planned = values = scenario.plan.contacts
+    if scenario.actual:
+        is_log = any(_has_log_ended(scenario, item.time) for item in list_seed_branches(scenario))
+        unlisted: Final = "unchanged" if is_log else "median"
+        values = transfer_link_values(planned, planned, scenario.actual, unlisted)
+    return select_worse_values(planned, values, measured or planned)
+
+
+def sample_contacts(
+    scenario: Scenario,
+    seed: int,
+    *,
+    future_model: ErrorModel | None = None,
+    measured: ContactTable | None = None,
+    is_recorded: bool = True,
+) -> ContactTable:
+    """Return the actual contacts of one sample, before the scripted faults.
+
+    They are the plan after its changes, with the actual and `measured` values, less either the
+    recorded outages or drawn ones. `future_model` draws all time that the seeds do not share.
+    With `is_recorded`, the actual contacts hold until the first branch that draws.
+    """
+    if scenario.is_sampled and scenario.actual:
+        return scenario.actual
+    plan, branches = scenario.plan, list_seed_branches(scenario)
+    seeds = [*(branch.past_seed for branch in branches), seed]
+    models = [scenario.error_model] * len(branches) + [future_model or scenario.error_model]
+    get_values = cache(lambda: tabulate_link_values(scenario, measured))
+
+    def draw_stage(index: int, times: IntArray, past: Past | None) -> ContactTable:
+        model = models[index]
+        table = _draw_contacts(replace(scenario, error_model=model), seeds[index], times, past)
+        return apply_link_values(table, plan, get_values(), model)
+
+    if models[0].has_outages and not (scenario.actual and (is_recorded or branches)):
+        contacts = draw_stage(0, np.zeros(len(plan.link_source), np.int64), None)
+    else:
+        contacts = scenario.actual or plan.contacts
+        if measured:
+            contacts = apply_link_values(contacts, plan, get_values(), ErrorModel())
+    for index, branch in enumerate(branches, 1):
+        is_redrawn = models[index].has_outages and seeds[index] != branch.past_seed
+        if is_redrawn or _has_log_ended(scenario, branch.time):
+            contacts = _splice_future(scenario, branch, contacts, partial(draw_stage, index))
     return contacts
 
 
-def _draw_future(scenario: Scenario, branch: Branch, seed: int, past: ContactTable) -> ContactTable:
-    """Return the actual contacts `past` until `branch`, and those of `seed` after it."""
+def _splice_future(
+    scenario: Scenario,
+    branch: Branch,
+    past: ContactTable,
+    draw: Callable[[IntArray, Past | None], ContactTable],
+) -> ContactTable:
+    """Return `past` until `branch`, and drawn contacts after it. An outage in progress lasts."""
     times, base = branch.link_times.copy(), get_past_scenario(scenario, branch.time)
-    is_redrawn = scenario.error_model.has_outages and seed != branch.past_seed
-    if not (is_redrawn or _has_log_ended(base, branch.time)):
-        return past
-    outages = _find_open_outages(base, past, branch.time, times)
+    if not branch.time:
+        return draw(times, None)
+    planned = overlay_contacts(scenario.plan.contacts, base.plan.contacts)
+    extended = replace(base, plan=replace(base.plan, contacts=planned))
+    outages = _find_open_outages(extended, past, branch.time, times)
     times[outages.link] = outages.end
     past_seed = None if scenario.actual else branch.past_seed
-    outage_past = Past(branch.time, past_seed, base.plan.get_scheduled_plan().contacts)
-    future = _draw_contacts(scenario, seed, times, outage_past if branch.time else None)
-    return splice_contacts(past, future, times) if branch.time else future
+    future = draw(times, Past(branch.time, past_seed, base.plan.get_scheduled_plan().contacts))
+    return splice_contacts(past, future, times)
 
 
 def describe_actual_contacts(scenario: Scenario, time: int) -> list[str]:
@@ -159,7 +236,7 @@ def sample_branch_crashes(scenario: Scenario, seed: int) -> list[Crash]:
     """Return the crashes that the error model draws."""
     plan, model = scenario.plan, scenario.error_model
     crashes = sample_crashes(plan, model, seed)
-    for branch in reversed(_list_seed_branches(scenario)):
+    for branch in reversed(list_seed_branches(scenario)):
         past = sample_crashes(plan, model, branch.past_seed)
         crashes = [item for item in past if item.time < branch.time] + [
             item for item in crashes if item.time >= branch.time
@@ -174,3 +251,6 @@ def number_loss_links(base: Scenario) -> IntArray:
     is_planned = np.any([np.diff(table.offsets) > 0 for table in tables], axis=0)
     keys = compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
     return np.where(is_planned, is_planned.cumsum() - 1, keys)
+
+
+sample_branch_contacts = sample_contacts

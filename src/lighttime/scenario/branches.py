@@ -101,7 +101,7 @@ def get_past_scenario(scenario: Scenario, time: int) -> Scenario:
         revisions=branch.revisions,
         scripted_changes=tuple(item for item in scenario.scripted_changes if item.time < time),
         branch=None,
-        actual=branch.inputs.actual,
+        actual=scenario.actual if scenario.is_sampled else branch.inputs.actual,
         faults=branch.inputs.faults,
         crashes=branch.inputs.crashes,
         error_model=branch.inputs.error_model,

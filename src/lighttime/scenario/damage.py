@@ -84,11 +84,20 @@ def draw_rates(
     return _scale_rates(table, (values["rate_factor"][links] * (1 + deviations))[rows])
 
 
-def draw_damage(plan: Plan, passes: ContactTable, model: ErrorModel, seed: int) -> ContactTable:
-    """Return the parts of `passes` that `model` removes for `seed`. A track shares its draws."""
+def draw_damage(
+    plan: Plan,
+    passes: ContactTable,
+    model: ErrorModel,
+    seed: int,
+    draw_times: IntArray | None = None,
+) -> ContactTable:
+    """Return the parts of `passes` that `model` removes for `seed`. A track shares its draws.
+
+    They are keyed by its `draw_times`, which default to the starts of `passes`.
+    """
     source, destination = plan.link_source[passes.link], plan.link_destination[passes.link]
     node_pair = np.minimum(source, destination) * len(plan.nodes) + np.maximum(source, destination)
-    track_start = passes.start[find_tracks(plan, passes)]
+    track_start = (passes.start if draw_times is None else draw_times)[find_tracks(plan, passes)]
     kind_draw, length_draw, position_draw = (
         _hash_to_uniform(seed, 3 * node_pair + stream, track_start) for stream in range(3)
     )

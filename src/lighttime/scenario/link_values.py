@@ -6,7 +6,9 @@ from typing import Any, Final, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from lighttime.plan.model import ContactTable
+from lighttime.plan.model import ContactTable, Plan
+from lighttime.scenario.conditions import ErrorModel
+from lighttime.scenario.damage import tabulate_link_models
 from lighttime.scenario.intervals import (
     clip_to_windows,
     overlay_contacts,
@@ -17,6 +19,7 @@ from lighttime.scenario.schema import MAX_RATE
 
 # The deviation of a row that is as planned: a ratio, an excess, and two replacing values.
 _NO_DEVIATIONS: Final = {"rate": 1.0, "delay": 0, "loss": -1.0, "burst": -1}
+RATE_TOLERANCE: Final = 0.01  # of a rate, beyond the range that an error model draws
 _Columns = dict[str, NDArray[Any]]
 
 
@@ -93,3 +96,62 @@ def transfer_link_values(
             medians["loss"][medians["loss"] < parts.loss] = -1
         changed = overlay_contacts(changed, _apply_deviations(parts, medians))
     return overlay_contacts(table, changed)
+
+
+def select_worse_values(
+    planned: ContactTable, first: ContactTable, second: ContactTable
+) -> ContactTable:
+    """Return the deviations of both tables from `planned`, and the worse where both have one.
+
+    All three tables cover the same time.
+    """
+    if first is planned or second is planned:
+        return second if first is planned else first
+    first, planned_rows = clip_to_windows(first, planned.offsets, planned.start, planned.end)
+    parts, rows = clip_to_windows(second, first.offsets, first.start, first.end)
+    columns: dict[str, Any] = {}
+    for name in _NO_DEVIATIONS:
+        default, value = getattr(planned, name)[planned_rows[rows]], getattr(first, name)[rows]
+        other = getattr(parts, name)
+        worse = (np.minimum if name == "rate" else np.maximum)(value, other)
+        columns[name] = np.select([value == default, other == default], [other, value], worse)
+    return replace(parts, **columns)
+
+
+def apply_link_values(
+    table: ContactTable, plan: Plan, values: ContactTable, model: ErrorModel
+) -> ContactTable:
+    """Return `table`, whose rates `model` drew, with the `values` that deviate from `plan`.
+
+    A stated rate that `model` can draw is one of its draws. Any other replaces the mean and keeps
+    the spread, unless it exceeds a declared `rate_factor`.
+    """
+    planned = plan.contacts
+    if values is planned:
+        return table
+    values, deviations = _compute_deviations(planned, values)
+    parts, rows = clip_to_windows(table, values.offsets, values.start, values.end)
+    deviations = {name: column[rows] for name, column in deviations.items()}
+    ratios, rules = deviations["rate"], tabulate_link_models(plan, model)
+    factors, spreads = rules["rate_factor"][parts.link], rules["rate_spread"][parts.link]
+    has_rule = (factors != 1) | (spreads > 0)
+    is_drawn = has_rule & (np.abs(ratios / factors - 1) <= spreads + RATE_TOLERANCE)
+    is_replaced = (ratios != 1) & ~is_drawn & ((ratios < factors) | (factors == 1))
+    changed = replace(
+        parts,
+        rate=np.select(
+            [is_replaced & has_rule, is_replaced],
+            [np.rint(parts.rate * ratios / factors).clip(1, MAX_RATE), values.rate[rows]],
+            parts.rate,
+        ).astype(np.int64),
+        **{
+            name: np.where(
+                deviations[name] != _NO_DEVIATIONS[name],
+                getattr(values, name)[rows],
+                getattr(parts, name),
+            )
+            for name in ("delay", "loss", "burst")
+        },
+    )
+    deviating_rows = np.flatnonzero(_select_deviating_rows(deviations))
+    return overlay_contacts(table, select_rows(changed, deviating_rows))

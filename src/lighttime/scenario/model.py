@@ -43,6 +43,7 @@ class Scenario:
     # The `[[changes]]`, by time, and then the `[branch]`. The other fields already have them all.
     scripted_changes: tuple[Branch, ...] = ()
     branch: Branch | None = None
+    is_sampled: bool = False  # `actual` is a whole sample, which no seed or branch replaces
     source_path: str = ""  # the absolute path from which it was loaded, if any
 
     @property

@@ -176,7 +176,8 @@ class TuningSession:
             self._adopt_changes(search.compare_corrections(samples))
 
     def _list_validation_trials(self, purpose: str) -> list[Trial]:
-        samples = self._draw_samples(f"{purpose} validation", validation.VALIDATION_SAMPLE_COUNT)
+        arguments = self._options.seed, f"{purpose} validation", validation.VALIDATION_SAMPLE_COUNT
+        samples = self._model.draw_validation_samples(*arguments)
         return list_trials(self._result.settings, samples)
 
     def _search_and_validate(
@@ -234,7 +235,10 @@ class TuningSession:
         search.compare_corrections([])  # sets `reference`, if the first call was interrupted
         losses = self._losses.list_tolerated(search.reference)
         best = search.screen_changes(samples + losses)
-        fresh_samples = self._draw_samples(f"{purpose} verification", fresh_count)
+        # A second search starts from validation's failures, which may have the recorded outages.
+        is_second = result.tried_count and any(sample.is_recorded for sample in samples)
+        draw = self._model.draw_validation_samples if is_second else self._model.draw_samples
+        fresh_samples = draw(self._options.seed, f"{purpose} verification", fresh_count)
         required_samples = self._observed_samples + losses
         changes = search.verify_changes(best, fresh_samples, required_samples)
         stresses = self._losses.list_stresses(search.settings) if changes else []

@@ -11,10 +11,11 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import parse_duration
-from lighttime.replay.log import check_scenario_path, lock_output_directory
+from lighttime.replay.log import lock_output_directory
 from lighttime.replay.runner import Observer, open_runner
 from lighttime.replay.samples import SampleModel
 from lighttime.replay.worker import Trial
+from lighttime.scenario.branch_samples import tabulate_link_values
 from lighttime.scenario.changes import Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
@@ -68,10 +69,12 @@ def _build_model(
     model, findings = learn_from_runs(scenario, runs)
     differs_from_plan = scenario.faults or (scenario.actual and not model.has_random_outages())
     differs_from_plan = differs_from_plan or scenario.error_model.has_rate_factors
+    if scenario.actual and not differs_from_plan:
+        differs_from_plan = tabulate_link_values(scenario, None) is not scenario.plan.contacts
     if differs_from_plan and not runs and not options.is_plan_only:
         observer.show_progress("Measuring a pilot run", 0, 1)
         run = measure_pilot_run(scenario)
-        learned_model, findings = learn_from_runs(scenario, [run])
+        learned_model, findings = learn_from_runs(scenario, [run], measures_faults=True)
         model = SampleModel(scenario, pilot_contacts=learned_model.contacts)
     return TargetSampleModel(**vars(model), target=options.target), findings
 
@@ -105,7 +108,6 @@ def tune_scenario(
     directory = Path(output_directory)
     deadline = start_time + REPLAY_SHARE * options.budget_seconds
     scenario = prepare_scenario(scenario, options.duration, "tune")
-    check_scenario_path(scenario, directory, OUTPUT_NAMES)
     base = scenario.settings
     settings = options.settings or base
     if not isinstance(settings, Settings):

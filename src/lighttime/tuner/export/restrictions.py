@@ -8,7 +8,7 @@ from msgspec import structs
 from lighttime.plan.constants import NORMAL, UNLIMITED
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import FlowSettings
-from lighttime.scenario.branch_samples import sample_branch_contacts
+from lighttime.scenario.branch_samples import sample_contacts
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.export import find_dominant_rows
 from lighttime.scenario.intervals import select_rows
@@ -34,7 +34,7 @@ def _remove_branches(scenario: Scenario) -> Scenario:
     """An export has one plan and one forecast: those in force after all changes."""
     if not scenario.list_branches():
         return scenario
-    actual = sample_branch_contacts(scenario, scenario.seed)
+    actual = sample_contacts(scenario, scenario.seed)
     is_planned = actual is scenario.plan.contacts
     return replace(
         scenario, actual=None if is_planned else actual, scripted_changes=(), branch=None

@@ -8,17 +8,17 @@ from typing import Final
 
 import numpy as np
 import polars as pl
+from msgspec import structs
 
 from lighttime.analysis.text_table import TextTable
 from lighttime.ledger.schema import FEEDBACK
-from lighttime.plan.constants import MAX_SHORT_DELAY, NEVER
-from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.constants import MAX_SHORT_DELAY
+from lighttime.plan.model import ContactTable, FloatArray, Plan
 from lighttime.plan.name_classes import classify_names
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.units import describe_duration
-from lighttime.protocol.ltp.transmitter import MAX_BURST_TIME
 from lighttime.replay.samples import Outages, SampleModel, list_link_names
-from lighttime.scenario.conditions import DAMAGE_KINDS, LinkModel
+from lighttime.scenario.conditions import DAMAGE_KINDS, MAX_RATE_FACTOR, LinkModel
 from lighttime.scenario.damage import tabulate_link_models
 from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.model import Scenario
@@ -31,6 +31,7 @@ from lighttime.tuner.learning.runs import MeasuredRun
 TOLERANCE: Final = 0.01  # of a delay or a rate
 COUNT_TOLERANCE: Final = 0.2  # of an expected count
 MIN_DEVIANCE: Final = 16  # four standard deviations, because each link is a separate test
+MEDIAN_DEVIATION_COUNT: Final = 3  # standard deviations, by which a median rate may be chance
 MIN_LOSS_EVENT_COUNT: Final = 10  # fewer give no rate; the edges of outages can cause them
 
 
@@ -51,28 +52,42 @@ def _differs_significantly(count: float, expected: float) -> bool:
 
 
 def _summarize_links(estimates: LinkEstimates) -> pl.DataFrame:
-    """Add to `estimates.links` the largest excess delay, and the rate ratio of the median burst."""
+    """Add to `estimates.links` the largest excess delay, and the rate ratio of the median burst.
+
+    That is null if no burst was timed. `pass_count` is the number of used passes.
+    """
     size, ratio = pl.col("size"), pl.col("rate_ratio")
     counts = (pl.col("burst_count") * ratio.is_not_null()).sort_by(ratio)
     deviations = estimates.periods.group_by("link").agg(
         pl.col("excess_delay").max().fill_null(0),
-        ratio.sort().filter(2 * counts.cum_sum() >= counts.sum()).first().fill_null(1),
+        ratio.sort().filter(2 * counts.cum_sum() >= counts.sum()).first(),
         planned_loss=(pl.col("planned_loss") * size).sum() / size.sum(),
     )
-    return estimates.links.join(deviations, on="link")
+    pass_counts = estimates.passes.group_by("link").agg(pass_count=pl.len())
+    links = estimates.links.join(deviations, on="link").join(pass_counts, on="link", how="left")
+    return links.with_columns(pl.col("pass_count").fill_null(0))
 
 
-def _correct_contacts(plan: Plan, links: pl.DataFrame, findings: Findings) -> ContactTable:
-    table = plan.contacts
+def _differs_from_rate_rule(ratio: float, factor: float, spread: float, pass_count: int) -> bool:
+    """Test the median of `pass_count` uniform draws. A link without passes has no spread."""
+    share = min(1, MEDIAN_DEVIATION_COUNT / math.sqrt(pass_count + 2)) if pass_count else 0
+    return abs(ratio / factor - 1) > TOLERANCE + share * spread
+
+
+def _correct_contacts(
+    plan: Plan, rules: dict[str, FloatArray], links: pl.DataFrame, findings: Findings
+) -> tuple[ContactTable, list[LinkModel]]:
+    """Return the measured values, and rules for the mean rates that contradict `rules`."""
+    table, hop_names, rate_rules = plan.contacts, list_hop_names(plan), []
     delay, rate, loss = table.delay.copy(), table.rate.copy(), table.loss.copy()
     merged = links.group_by("link").agg(
         pl.col("excess_delay", "planned_loss", "burst").max(),
-        pl.col("rate_ratio").min(),
+        pl.col("rate_ratio", "pass_count").sort_by("rate_ratio", nulls_last=True).first(),
         pl.col("lost_segments", "segments").sum(),
     )
     names = list_link_names(plan)
     report_rows: list[tuple[str, ...]] = []
-    for link, excess, planned_loss, burst, rate_ratio, lost, sent in sorted(merged.iter_rows()):
+    for link, excess, planned_loss, burst, ratio, count, lost, sent in sorted(merged.iter_rows()):
         rows = slice(table.offsets[link], table.offsets[link + 1])
         planned_delay = int(delay[rows].max(initial=0))
         measured_loss = round(min(1, lost / max(sent, 1)), 9)
@@ -85,9 +100,16 @@ def _correct_contacts(plan: Plan, links: pl.DataFrame, findings: Findings) -> Co
         if abs(excess) > TOLERANCE * planned_delay:
             delay[rows] = np.maximum(0, delay[rows] + excess)
             differences.append(f"the light time is {delays[1]}, planned {delays[0]}")
-        if abs(rate_ratio - 1) > TOLERANCE:
-            rate[rows] = np.rint(rate[rows] * rate_ratio).clip(1)
-            differences.append(f"the rate is {rate_ratio:.0%} of the planned rate")
+        if is_corrected := ratio is not None and abs(ratio - 1) > TOLERANCE:
+            rate[rows] = np.rint(rate[rows] * ratio).clip(1)
+        factor, spread = rules["rate_factor"][link], rules["rate_spread"][link]
+        if ratio is not None and _differs_from_rate_rule(ratio, factor, spread, count):
+            if is_corrected or ratio < factor:
+                declared = f"; the error model has {factor:.0%}" * bool(factor != 1)
+                differences.append(f"the rate is {ratio:.0%} of the planned rate{declared}")
+            if (factor != 1 or spread) and (ratio < factor or factor == 1):
+                ends = hop_names[link], plan.link_types[plan.link_type[link]]
+                rate_rules.append(LinkModel(*ends, rate_factor=min(ratio, MAX_RATE_FACTOR)))
         counts = lost / burst, planned_loss * sent / burst
         if max(counts) >= MIN_LOSS_EVENT_COUNT and _differs_significantly(*counts):
             loss[rows] = measured_loss
@@ -95,11 +117,15 @@ def _correct_contacts(plan: Plan, links: pl.DataFrame, findings: Findings) -> Co
         findings.contradictions += [f"{names[link]}: {text}" for text in differences]
     headers = "Link", "Planned delay", "Measured delay", "Planned loss", "Measured loss"
     findings.tables.append(TextTable("Measured links", headers, report_rows))
-    return replace(table, delay=delay, rate=rate, loss=loss)
+    return replace(table, delay=delay, rate=rate, loss=loss), rate_rules
 
 
 def _find_pass_rates(
-    plan: Plan, contacts: ContactTable, periods: pl.DataFrame, findings: Findings
+    plan: Plan,
+    rules: dict[str, FloatArray],
+    contacts: ContactTable,
+    periods: pl.DataFrame,
+    findings: Findings,
 ) -> ContactTable:
     """Return the planned time of those `periods` whose rate is not that in `contacts`."""
     table, ratio = plan.contacts, pl.col("rate_ratio")
@@ -110,7 +136,9 @@ def _find_pass_rates(
     )
     names, pass_counts = list_link_names(plan), pl.col("pass_start").n_unique()
     used_counts = dict(periods.group_by("link").agg(pass_counts).iter_rows())
-    deviations = outliers.filter((ratio - 1).abs() > TOLERANCE).group_by("link")
+    factors, spreads = (rules[f"rate_{name}"][outliers["link"]] for name in ("factor", "spread"))
+    is_undeclared = np.abs(outliers["rate_ratio"].to_numpy() / factors - 1) > spreads + TOLERANCE
+    deviations = outliers.filter(is_undeclared, (ratio - 1).abs() > TOLERANCE).group_by("link")
     for link, count, least_ratio in sorted(deviations.agg(pass_counts, ratio.min()).iter_rows()):
         findings.contradictions.append(
             f"{names[link]}: the rate differs in {count} of {used_counts[link]} used passes, and "
@@ -135,10 +163,14 @@ def _group_links(plan: Plan) -> dict[str, list[int]]:
 
 
 def _list_damage(plan: Plan, outages: pl.DataFrame) -> Iterator[Damage]:
-    damaged = outages.group_by("link", "pass_start", "pass_end").agg(
+    """Yield the greatest damage of each track."""
+    damaged = outages.group_by("link", "track", "pass_start", "pass_end").agg(
         pl.col("start").min(), pl.col("end").max(), length=(pl.col("end") - pl.col("start")).sum()
     )
-    for _, pass_start, pass_end, start, end, length in remove_permanent_time(plan, damaged).rows():
+    share = pl.col("length") / (pl.col("pass_end") - pl.col("pass_start"))
+    damaged = remove_permanent_time(plan, damaged).sort(-share, "link", "pass_start")
+    damaged = damaged.unique("track", keep="first", maintain_order=True)
+    for _, _, pass_start, pass_end, start, end, length in damaged.rows():
         kind = "late" if start == pass_start else "cut_short" if end == pass_end else "interrupted"
         duration = pass_end - pass_start
         yield Damage(kind if length < duration else "lost", length / duration)
@@ -147,39 +179,52 @@ def _list_damage(plan: Plan, outages: pl.DataFrame) -> Iterator[Damage]:
 def _remove_scripted_outages(scenario: Scenario, outages: pl.DataFrame) -> pl.DataFrame:
     """Every sample repeats the scripted faults and crashes, so they are not also drawn."""
     plan = scenario.plan
-    periods = [
-        (fault.links, fault.start, fault.end, NEVER if fault.outage else MAX_BURST_TIME)
-        for fault in scenario.faults
-        if fault.outage or fault.loss  # a higher loss looks like an outage within each burst
-    ]
+    periods = [(fault.links, fault.start, fault.end) for fault in scenario.faults if fault.outage]
     for crash in scenario.crashes:
         start = crash.time - int(plan.contacts.delay.max(initial=0))
         end = crash.time + crash.downtime
-        periods.append((plan.get_inbound_links(crash.node), start, end, NEVER))
-    for links, start, end, max_duration in periods:
+        periods.append((plan.get_inbound_links(crash.node), start, end))
+    for links, start, end in periods:
         overlaps = (pl.col("start") < end) & (pl.col("end") > start)
-        overlaps &= pl.col("end") - pl.col("start") <= max_duration
         outages = outages.filter(~(pl.col("link").is_in(links) & overlaps))
     return outages
+
+
+def _keep_declared_damage(
+    rule: LinkModel, rules: dict[str, FloatArray], links: list[int]
+) -> LinkModel:
+    """Return `rule` with at least the declared probability of each kind, and the longest damage."""
+    values, remaining_share = dict[str, float](), 1.0
+    for kind in DAMAGE_KINDS:
+        values[kind] = min(
+            remaining_share, max(getattr(rule, kind), rules[kind][links].max().item())
+        )
+        remaining_share -= values[kind]
+    if rule.max_fraction is not None and any(rules[kind][links].any() for kind in DAMAGE_KINDS[1:]):
+        values["max_fraction"] = max(rule.max_fraction, rules["max_fraction"][links].max().item())
+    return structs.replace(rule, **values)
 
 
 def _estimate_link_models(
     scenario: Scenario, estimates: list[LinkEstimates], findings: Findings
 ) -> list[LinkModel]:
-    """Return a rule for each class with significantly more damaged passes than declared."""
+    """Return a rule for each class with significantly more damaged passes than declared.
+
+    A track counts once: if it is lost, its return direction has no traffic that could show that.
+    """
     plan, models = scenario.plan, []
     rows: list[tuple[str, ...]] = []
     values, hop_names = tabulate_link_models(plan, scenario.error_model), list_hop_names(plan)
     intact_shares = 1 - np.sum([values[kind] for kind in DAMAGE_KINDS], axis=0)
     outages = [_remove_scripted_outages(scenario, item.outages) for item in estimates]
-    used_links = np.concatenate([item.passes["link"].to_numpy() for item in estimates])
     planned = PlannedPasses(plan)
     background = planned.simulate_background(scenario.error_model)
     for name, links in _group_links(plan).items():
-        pass_links = used_links[np.isin(used_links, links)]
+        is_member = pl.col("link").is_in(links)
+        tracks = (item.passes.filter(is_member).group_by("track").min() for item in estimates)
+        pass_links = np.sort(np.concatenate([frame["link"].to_numpy() for frame in tracks]))
         if not (pass_count := len(pass_links)):
             continue
-        is_member = pl.col("link").is_in(links)
         damage = [item for frame in outages for item in _list_damage(plan, frame.filter(is_member))]
         indexes = np.flatnonzero(np.isin(planned.passes.link, pass_links) & ~planned.is_permanent)
         shares = count_damage_shares(background, indexes)
@@ -194,7 +239,8 @@ def _estimate_link_models(
             )
             hops = [hop_names[link] for link in links]
             link_type = plan.link_types[plan.link_type[links[0]]]
-            models.append(estimate_failures(damage, pass_count, shares).build_rule(hops, link_type))
+            rule = estimate_failures(damage, pass_count, shares).build_rule(hops, link_type)
+            models.append(_keep_declared_damage(rule, values, links))
     headers = "Links", "Used passes", "Declared damage", "Lost", "Late", "Cut short", "Interrupted"
     findings.tables.append(
         TextTable("Reliability of passes, without scripted faults", headers, rows)
@@ -221,15 +267,22 @@ def _convert_windows(plan: Plan, windows: pl.DataFrame) -> Outages:
     return offsets, windows["start"].to_numpy(), windows["end"].to_numpy()
 
 
-def learn_from_runs(scenario: Scenario, runs: list[MeasuredRun]) -> tuple[SampleModel, Findings]:
+def learn_from_runs(
+    scenario: Scenario, runs: list[MeasuredRun], *, measures_faults: bool = False
+) -> tuple[SampleModel, Findings]:
+    """With `measures_faults`, the rates and delays of scripted faults count as measured."""
     findings = Findings()
     if not runs:
         return SampleModel(scenario), findings
-    plan = scenario.plan
-    estimates = [estimate_plan_links(plan, scenario.start, run) for run in runs]
-    contacts = _correct_contacts(plan, pl.concat(map(_summarize_links, estimates)), findings)
-    rates = [_find_pass_rates(plan, contacts, item.periods, findings) for item in estimates]
-    link_models = _estimate_link_models(scenario, estimates, findings)
+    plan, rules = scenario.plan, tabulate_link_models(scenario.plan, scenario.error_model)
+    faults = [fault for fault in scenario.faults if not fault.outage]
+    if measures_faults:
+        faults = [structs.replace(fault, rate=None, delay=None) for fault in faults]
+    estimates = [estimate_plan_links(plan, scenario.start, run, faults) for run in runs]
+    links = pl.concat(map(_summarize_links, estimates))
+    contacts, link_models = _correct_contacts(plan, rules, links, findings)
+    rates = [_find_pass_rates(plan, rules, contacts, item.periods, findings) for item in estimates]
+    link_models += _estimate_link_models(scenario, estimates, findings)
     findings.tables += map(_compare_round_trips, runs)
     outages = [_convert_windows(plan, estimate.outages) for estimate in estimates]
     return SampleModel(scenario, contacts, link_models, outages, measured_rates=rates), findings

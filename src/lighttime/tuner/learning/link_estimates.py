@@ -1,16 +1,20 @@
 """Link behavior estimated from one run's TRANSMIT and RECEIVE records."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Final
 
+import numpy as np
 import polars as pl
 
 from lighttime.ledger.schema import END, RECEIVE, TRANSMIT
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
+from lighttime.scenario.conditions import LinkFault
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.link_roles import find_permanent_rows
+from lighttime.scenario.tracks import find_tracks
 from lighttime.tuner.learning.runs import RecordReader
 
 LOSS_UNIT: Final = 1400  # bytes per segment that a loss rate refers to
@@ -28,9 +32,10 @@ class LinkEstimates:
     # end, the run's planned rate, delay and loss, measured_rate and measured_delay (null if
     # unknown), burst_count, size, and the first burst's burst_start
     periods: pl.DataFrame
-    # link, start, end, pass_start, pass_end; an outage extends to the nearest receptions
+    # link, start, end, pass_start, pass_end, track; an outage extends to the nearest receptions
     outages: pl.DataFrame
-    passes: pl.DataFrame  # link, pass_start; those with a transmission, other than permanent ones
+    # link, pass_start, track; those with a transmission, other than permanent ones
+    passes: pl.DataFrame
 
 
 def _match_bursts(plan: Plan, processing_delay: int, read_records: RecordReader) -> pl.DataFrame:
@@ -40,6 +45,7 @@ def _match_bursts(plan: Plan, processing_delay: int, read_records: RecordReader)
     contacts = pl.DataFrame({name: getattr(table, name) for name in contact_names})
     contacts = contacts.with_columns(contact_end=table.end)
     windows = pl.DataFrame({"link": passes.link, "start": passes.start, "pass_end": passes.end})
+    windows = windows.with_columns(track=find_tracks(plan, passes))
     receptions = (
         pl.DataFrame(dict(read_records(RECEIVE)))
         .group_by("link", "start")
@@ -61,11 +67,42 @@ def _match_bursts(plan: Plan, processing_delay: int, read_records: RecordReader)
     )
 
 
+def _mark_scripted_values(
+    bursts: pl.DataFrame, faults: Sequence[LinkFault], plan_end: int
+) -> pl.DataFrame:
+    """Give `bursts` the loss that `faults` set, and add `has_scripted_` columns for their values.
+
+    A fault that lasts for the whole plan is marked nowhere: it is the link's value.
+    """
+    links, starts, ends = (bursts[name].to_numpy() for name in ("link", "start", "end"))
+    losses, lengths = np.zeros(len(bursts)), bursts["burst"].to_numpy().copy()
+    marks = {name: np.zeros(len(bursts), np.bool_) for name in ("rate", "delay", "loss")}
+    for fault in faults:
+        is_partial = fault.start > 0 or fault.end < plan_end
+        for link in fault.links:
+            first, last = links.searchsorted([link, link + 1])
+            rows = slice(
+                first + ends[first:last].searchsorted(fault.start, "right"),
+                first + starts[first:last].searchsorted(fault.end),
+            )
+            losses[rows] = np.maximum(losses[rows], fault.loss or 0)
+            lengths[rows] = np.maximum(lengths[rows], fault.burst or 1)
+            for name, mark in marks.items():
+                mark[rows] |= is_partial and getattr(fault, name) is not None
+    unit_counts = (bursts["size"] / bursts["segment_count"] / LOSS_UNIT).to_numpy().clip(1)
+    return bursts.with_columns(
+        *(pl.Series(f"has_scripted_{name}", mark) for name, mark in marks.items()),
+        scripted_loss=1 - (1 - losses) ** unit_counts,
+        event_length=lengths,
+    )
+
+
 def _list_periods(bursts: pl.DataFrame) -> pl.DataFrame:
     """Return `LinkEstimates.periods`. Each extends to the next one, or to its pass's bounds."""
     airtime, pass_key = pl.col("end") - pl.col("start"), ("link", "pass_start")
     is_in_contact = pl.col("end") <= pl.col("contact_end")  # the next row may have other values
     is_timed = is_in_contact & (airtime >= MIN_TIMED_AIRTIME * pl.col("segment_count"))
+    is_timed &= ~pl.col("has_scripted_rate")
     measured_rate = pl.when(is_timed).then(pl.col("size") * (8.0 * SECOND) / airtime)
     rate_step = ((pl.col("measured_rate") / pl.col("rate")).log() / RATE_RESOLUTION).round()
     constant_names = (*pass_key, "pass_end", "rate", "delay", "loss")
@@ -77,7 +114,7 @@ def _list_periods(bursts: pl.DataFrame) -> pl.DataFrame:
         .agg(
             pl.col(*constant_names, "start").first(),
             pl.col("measured_rate").median(),
-            pl.col("measured_delay").filter(is_in_contact).max(),
+            pl.col("measured_delay").filter(is_in_contact & ~pl.col("has_scripted_delay")).max(),
             pl.col("size").sum(),
             burst_count=pl.len(),
             burst_start=pl.col("start").first(),
@@ -98,20 +135,25 @@ def remove_permanent_time(plan: Plan, frame: pl.DataFrame) -> pl.DataFrame:
     return frame.join(keys, on=keys.columns, how="anti", maintain_order="left")
 
 
-def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader) -> LinkEstimates:
+def estimate_links(
+    plan: Plan, processing_delay: int, read_records: RecordReader, faults: Sequence[LinkFault] = ()
+) -> LinkEstimates:
+    """The effects of the `change` faults `faults` are no measurements, and no outages."""
     size, received = pl.col("size"), pl.col("received")
     is_silent, pass_key = received == 0, ("link", "pass_start")
-    observed_loss_rate = (
-        (1 - received.sum() / size.filter(~is_silent).sum()).over("link").fill_nan(0)
+    is_unscripted = ~pl.col("has_scripted_loss")
+    received_share = (
+        received.filter(is_unscripted).sum() / size.filter(~is_silent & is_unscripted).sum()
     )
-    random_loss = pl.max_horizontal(observed_loss_rate, pl.col("loss"), MIN_ASSUMED_LOSS)
-    loss_events = (pl.col("segment_count") / pl.col("burst")).sum().over("stretch")
-    is_outage = pl.col("is_outage")
+    observed_loss_rate = (1 - received_share).over("link").fill_nan(0)
+    random_loss = pl.max_horizontal(observed_loss_rate, "loss", "scripted_loss", MIN_ASSUMED_LOSS)
+    events, is_outage = pl.col("segment_count") / pl.col("event_length"), pl.col("is_outage")
+    log_probability = (events * pl.col("random_loss").log()).sum().over("stretch")
     bursts = (
-        _match_bursts(plan, processing_delay, read_records)
-        .with_columns(stretch=pl.struct(*pass_key, is_silent).rle_id())
+        _mark_scripted_values(_match_bursts(plan, processing_delay, read_records), faults, plan.end)
+        .with_columns(stretch=pl.struct(*pass_key, is_silent).rle_id(), random_loss=random_loss)
         .with_columns(
-            is_outage=is_silent & (random_loss.pow(loss_events) < OUTAGE_SIGNIFICANCE),
+            is_outage=is_silent & (log_probability < math.log(OUTAGE_SIGNIFICANCE)),
             previous=pl.coalesce(pl.col("last_end").forward_fill().over(pass_key), "pass_start"),
             next=pl.coalesce(pl.col("first_start").backward_fill().over(pass_key), "pass_end"),
         )
@@ -121,10 +163,10 @@ def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader
         is_outage | is_outage.shift(1, fill_value=False) | is_outage.shift(-1, fill_value=False)
     )
     # A shorter outage silences no whole burst. This is the Chernoff bound of its Poisson count.
-    lost_share, events = 1 - received / size, pl.col("segment_count") / pl.col("burst")
+    lost_share = 1 - received / size
     deviance = events * (lost_share * ((lost_share / random_loss).log() - 1) + random_loss)
     is_cut = (lost_share > random_loss) & (deviance > -math.log(OUTAGE_SIGNIFICANCE))
-    is_clear = ~(is_near_outage | pl.col("is_cut"))
+    is_clear = ~(is_near_outage | pl.col("is_cut")) & is_unscripted
     bursts = bursts.with_columns(is_cut=is_cut & ~is_near_outage).with_columns(is_clear=is_clear)
     is_clear = pl.col("is_clear")
     links = bursts.group_by("link").agg(
@@ -132,16 +174,18 @@ def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader
         lost_segments=(pl.col("segment_count") * lost_share * is_clear).sum(),
         segments=(size * is_clear).sum() / LOSS_UNIT,
     )
-    outages = bursts.filter(is_outage).select(*pass_key, "pass_end", start="previous", end="next")
+    outages = bursts.filter(is_outage).select(
+        *pass_key, "pass_end", "track", start="previous", end="next"
+    )
     start, end = pl.col("start"), pl.col("end")
     length = (lost_share * (end - start)).cast(pl.Int64)
     is_head_lost = pl.col("first_start") - start > end - pl.col("last_end")
     cut_start = pl.when(is_head_lost).then(start).otherwise(end - length)
     cuts = bursts.filter("is_cut").select(
-        *pass_key, "pass_end", start=cut_start, end=cut_start + length
+        *pass_key, "pass_end", "track", start=cut_start, end=cut_start + length
     )
     outages = pl.concat([outages, cuts])
-    passes = remove_permanent_time(plan, bursts.select(pass_key).unique())
+    passes = remove_permanent_time(plan, bursts.select(*pass_key, "track").unique())
     return LinkEstimates(
         links, _list_periods(bursts), outages.unique().sort("link", "start"), passes
     )

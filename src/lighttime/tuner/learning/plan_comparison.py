@@ -1,13 +1,16 @@
 """Compares what a run measured with the scenario's plan, which need not be the run's own."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
 import polars as pl
+from msgspec import structs
 
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
 from lighttime.replay.samples import list_link_names
+from lighttime.scenario.conditions import LinkFault
 from lighttime.scenario.intervals import find_passes
 from lighttime.tuner.learning.link_estimates import LinkEstimates, estimate_links
 from lighttime.tuner.learning.runs import MeasuredRun
@@ -74,24 +77,37 @@ def _find_offset(plan: Plan, start: int, run: MeasuredRun) -> int:
     return 0
 
 
-def estimate_plan_links(plan: Plan, start: int, run: MeasuredRun) -> LinkEstimates:
+def estimate_plan_links(
+    plan: Plan, start: int, run: MeasuredRun, faults: Sequence[LinkFault] = ()
+) -> LinkEstimates:
     """Return the estimates of `run` for the links that have contacts in `plan`, with its indexes.
 
     Its periods have the columns of `_compare_periods`. Times count from the start of `plan` if the
-    two plans share a pass, and otherwise from that of the run.
+    two plans share a pass, and otherwise from that of the run. `faults` are on `plan`.
     """
-    estimates = estimate_links(run.plan, run.settings.processing_delay, run.read_records)
     names = list_link_names(plan)
     indexes = {names[link]: link for link in np.unique(plan.contacts.link).tolist()}
     mapping = {link: indexes.get(name) for link, name in enumerate(list_link_names(run.plan))}
     if set(mapping.values()) <= {None}:
         raise InputError(f"{run.name}: the run shares no link with the scenario")
+    offset = _find_offset(plan, start, run)
+    run_links = {link: run_link for run_link, link in mapping.items()}
+    run_faults = [
+        structs.replace(
+            fault,
+            links=[run_links[link] for link in fault.links if link in run_links],
+            start=fault.start - offset,
+            end=fault.end - offset,
+        )
+        for fault in faults
+    ]
+    processing_delay = run.settings.processing_delay
+    estimates = estimate_links(run.plan, processing_delay, run.read_records, run_faults)
     link = pl.col("link").replace_strict(mapping, return_dtype=pl.Int64)
     links, periods, outages, passes = (
         frame.with_columns(link).drop_nulls("link")
         for frame in (estimates.links, estimates.periods, estimates.outages, estimates.passes)
     )
-    offset = _find_offset(plan, start, run)
     times = pl.col("start", "end", "pass_start", "pass_end")
     periods = periods.with_columns(times + offset, pl.col("burst_start") + offset)
     periods = _mark_shared_passes(plan, periods)

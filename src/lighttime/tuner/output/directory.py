@@ -12,7 +12,7 @@ from lighttime.analysis.report.page import render_page
 from lighttime.analysis.text_table import escape_controls
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import format_settings
-from lighttime.replay.log import archive_outputs
+from lighttime.replay.log import archive_outputs, is_input_directory
 from lighttime.scenario.changed_files import (
     REQUEST_NAME,
     format_changed_scenario,
@@ -37,6 +37,7 @@ from lighttime.tuner.output.text import (
     format_report,
     list_verdicts,
 )
+from lighttime.tuner.remedies.diagnosis import Diagnosis
 from lighttime.tuner.remedies.sizes import Remedy
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.targets import TARGET_MODELS, Target
@@ -69,11 +70,22 @@ def _format_remedy(scenario: Scenario, settings: Settings, remedy: Remedy) -> di
     return files | {REQUEST_NAME: "".join(f"{escape_controls(line)}\n" for line in lines)}
 
 
-def _replace_confirmation(directory: Path, result: TuningResult) -> None:
+def _rename_input_remedy(directory: Path, scenario: Scenario, diagnosis: Diagnosis) -> None:
+    """Give another name to the remedy that would replace the files of `scenario`."""
+    for index, remedy in enumerate(diagnosis.requests):
+        name = f"{REMEDIES_NAME}/{remedy.name}"
+        if is_input_directory(scenario, directory / name):
+            diagnosis.requests[index] = replace(remedy, name=f"{remedy.name}-2")
+            diagnosis.lines = [line.replace(f"{name}.", f"{name}-2.") for line in diagnosis.lines]
+
+
+def _replace_confirmation(directory: Path, scenario: Scenario, result: TuningResult) -> None:
     """Archive the earlier outputs, and give the result's run its final name."""
     path = directory / CONFIRMATION_NAME
     run_directory = Path(result.confirmation.run_directory) if result.confirmation else None
-    archive_outputs(directory, [name for name in OUTPUT_NAMES if directory / name != run_directory])
+    archive_outputs(
+        directory, [name for name in OUTPUT_NAMES if directory / name != run_directory], scenario
+    )
     if result.confirmation and run_directory:
         result.confirmation = replace(
             result.confirmation, run_directory=str(run_directory.rename(path))
@@ -84,7 +96,9 @@ def _replace_confirmation(directory: Path, result: TuningResult) -> None:
 def write_outputs(
     directory: Path, scenario: Scenario, target: Target, result: TuningResult
 ) -> None:
-    _replace_confirmation(directory, result)
+    _replace_confirmation(directory, scenario, result)
+    if result.diagnosis:
+        _rename_input_remedy(directory, scenario, result.diagnosis)
     if (present := get_present(scenario)) and (result.changes or result.sizing):
         result.notes.append(
             "The settings files hold from the plan's start, so they also change the time before "

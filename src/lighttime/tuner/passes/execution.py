@@ -9,7 +9,7 @@ from typing import Final
 from msgspec import structs
 
 from lighttime.plan.errors import InputError
-from lighttime.replay.log import check_scenario_path, lock_output_directory
+from lighttime.replay.log import lock_output_directory
 from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
 from lighttime.replay.samples import SampleModel
 from lighttime.scenario.branch_input import parse_branch_time
@@ -36,7 +36,7 @@ from lighttime.tuner.passes.trials import Case, PassTrials, Tracks
 from lighttime.tuner.scenario_source import load_scenario_or_run
 from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.whatif.execution import has_random_replays, list_products, summarize_trials
-from lighttime.tuner.whatif.output import OUTPUT_NAMES, write_outputs
+from lighttime.tuner.whatif.output import OUTPUT_NAMES, check_option_names, write_outputs
 from lighttime.tuner.whatif.page import build_page
 from lighttime.tuner.whatif.periods import list_periods
 from lighttime.tuner.whatif.present import resolve_present
@@ -170,7 +170,9 @@ def plan_passes(
     is_random = has_random_replays(scenario, [inventory.build_change(tracks)])
     workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor
     directory = Path(output_directory)
-    check_scenario_path(scenario, directory, OUTPUT_NAMES)
+    check_option_names(
+        scenario, directory, (BASELINE_NAME, REQUEST_NAME, RELEASE_NAME, COMBINED_NAME)
+    )
     with lock_output_directory(directory, "passes", (SUMMARY_NAME, *OUTPUT_NAMES)):
         with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
             trials = PassTrials(runner, inventory)

@@ -11,7 +11,7 @@ from lighttime.replay.bracket import Bracket
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.runner import OutOfTimeError
 from lighttime.replay.samples import Sample
-from lighttime.replay.worker import Trial, list_trials
+from lighttime.replay.worker import Trial, build_trial_model, list_trials
 from lighttime.scenario.changes import Change, expand_assignments
 from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.plan_changes import EXPIRY_GROUP, LIFETIME_GROUP, STEP_COUNT, Series
@@ -158,7 +158,11 @@ class RemedySearch:
         changes, is_minimal = reduce_remedy(
             changes, lambda _, candidate, others: requirement.is_met(candidate, others)
         )
-        unseen = runner.model.draw_samples(self.seed, f"remedy {attempt}", VALIDATION_SAMPLE_COUNT)
+        # A requested pass may be the only one with segment losses.
+        model = build_trial_model(runner.model, *list_trials(settings, samples[:1], changes))
+        unseen = model.draw_validation_samples(
+            self.seed, f"remedy {attempt}", VALIDATION_SAMPLE_COUNT
+        )
         validation = validate_trials(
             runner,
             "Validating remedies",

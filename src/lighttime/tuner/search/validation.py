@@ -57,14 +57,35 @@ class Validation:
             if not (outcome.is_complete if self.permits_late else outcome.is_on_time)
         ]
 
-    @property
-    def failure_rate_bound(self) -> float:
+    def _split_kinds(self) -> list["Validation"]:
+        """Return the samples with drawn outages and those with recorded ones, if it has them."""
+        pairs = [*zip(self.samples, self.outcomes, strict=False)]
+        return [
+            Validation(
+                [sample for sample in self.samples if sample.is_recorded == is_recorded],
+                [outcome for sample, outcome in pairs if sample.is_recorded == is_recorded],
+                self.permits_late,
+            )
+            for is_recorded in dict.fromkeys(sample.is_recorded for sample in self.samples)
+        ] or [self]
+
+    def _select_worse_kind(self) -> "Validation":
+        return max(self._split_kinds(), key=lambda item: (item.has_failed, item._compute_bound()))
+
+    def _compute_bound(self) -> float:
         return bound_failure_rate(len(self.failed_samples), self.finished_count)
 
     @property
+    def failure_rate_bound(self) -> float:
+        return self._select_worse_kind()._compute_bound()
+
+    @property
     def has_failed(self) -> bool:
-        """Whether too many samples failed, whatever the unfinished ones would show."""
-        return len(self.failed_samples) * SAMPLES_PER_TOLERATED_FAILURE > len(self.samples)
+        """Whether too many samples of a kind failed, whatever the unfinished ones would show."""
+        return any(
+            len(item.failed_samples) * SAMPLES_PER_TOLERATED_FAILURE > len(item.samples)
+            for item in self._split_kinds()
+        )
 
     @property
     def is_final(self) -> bool:
@@ -82,7 +103,8 @@ class Validation:
         return self.finished_count == len(self.samples) and not self.has_failed
 
     def describe_evidence(self) -> str:
-        count, failure_count = self.finished_count, len(self.failed_samples)
+        worse = self._select_worse_kind()
+        count, failure_count = worse.finished_count, len(worse.failed_samples)
         delivery = "everything" if self.permits_late else "everything on time"
         if not count:
             return (
@@ -97,6 +119,9 @@ class Validation:
         if failure_count < count:
             text += f" With {CONFIDENCE:.0%} confidence, the chance of a miss is below "
             text += f"{self.failure_rate_bound:.1%} per replay."
+        if len(worse.samples) < len(self.samples) and self.failed_samples:
+            kind = "those of the actual contacts" if worse.samples[0].is_recorded else "drawn"
+            text += f" Their outages are {kind}, which is the worse of the two cases."
         return text
 
 

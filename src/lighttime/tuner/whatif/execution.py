@@ -18,7 +18,7 @@ from lighttime.cluster.manifest import RunError
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import format_count
-from lighttime.replay.log import check_scenario_path, lock_output_directory
+from lighttime.replay.log import lock_output_directory
 from lighttime.replay.paired import (
     Measures,
     compute_pair_level,
@@ -45,7 +45,12 @@ from lighttime.tuner.learning.estimators import estimate_probability
 from lighttime.tuner.scenario_source import load_scenario_or_run
 from lighttime.tuner.trials.remote import bind_hosts
 from lighttime.tuner.whatif.options_file import OptionsSource, read_options
-from lighttime.tuner.whatif.output import OUTPUT_NAMES, SUMMARY_NAME, write_outputs
+from lighttime.tuner.whatif.output import (
+    OUTPUT_NAMES,
+    SUMMARY_NAME,
+    check_option_names,
+    write_outputs,
+)
 from lighttime.tuner.whatif.page import build_page
 from lighttime.tuner.whatif.periods import Periods, list_periods
 from lighttime.tuner.whatif.present import resolve_present
@@ -235,7 +240,7 @@ def compare_options(
     seeds = list_sample_seeds(scenario, parameters.seed_count)
     workers = parameters.job_count, bind_hosts(parameters.hosts_path), parameters.executor
     directory = Path(output_directory)
-    check_scenario_path(scenario, directory, OUTPUT_NAMES)
+    check_option_names(scenario, directory, (change.description for change in changes))
     with lock_output_directory(directory, "whatif", OUTPUT_NAMES):
         with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
             trials = runner.replay_changes(

@@ -13,7 +13,7 @@ from lighttime.analysis.report.page import Page, render_page
 from lighttime.analysis.report.page_files import REPORT_NAME
 from lighttime.plan.csv_text import FORMULA_START
 from lighttime.plan.file_system import replace_file
-from lighttime.replay.log import archive_outputs
+from lighttime.replay.log import archive_outputs, check_scenario_path
 from lighttime.scenario.changed_files import format_changed_scenario
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.model import Scenario
@@ -56,6 +56,11 @@ def _write_products(result: WhatIfResult, path: Path) -> None:
         products.write_csv(file, datetime_format="%Y-%m-%dT%H:%M:%S%.3fZ")
 
 
+def check_option_names(scenario: Scenario, directory: Path, names: Iterable[str]) -> None:
+    """Raise `InputError` if one of these options would replace the files of `scenario`."""
+    check_scenario_path(scenario, directory, (f"{OPTIONS_NAME}/{name}" for name in names))
+
+
 def write_outputs(
     result: WhatIfResult,
     scenario: Scenario,
@@ -66,7 +71,7 @@ def write_outputs(
 ) -> None:
     """Write `result`, and `scenario` with each of `changes`. `summary` is written last."""
     directory = result.directory
-    archive_outputs(directory, (summary_name, *OUTPUT_NAMES))
+    archive_outputs(directory, (summary_name, *OUTPUT_NAMES), scenario)
 
     def write_option(change: Change) -> None:
         settings = change_settings(scenario.settings, [change])
