@@ -100,7 +100,7 @@ Both were found by reading, and `tests/emulator/test_checkpoint_barrier.py` cove
 The first version did not compare the repeated ledger rows with the discarded ones, because a rollback is consistent without that.
 But a checkpoint that lacked some state then gave another digest and a passed audit, as a test with a modified restore shows. A node now
 keeps a digest of each discarded chunk, and compares them at its checkpoints and before it closes, so no event costs more. After a mismatch the
-run restarts from 0. The check covers only the discarded rows, so none of a destroyed disk, and a fast-forward has it only at checkpoints.
+run restarts from 0. The check covers only the discarded rows, so none of a destroyed disk.
 
 The first checkpoint after a rollback was due after 5 s. With a kill every 3 s, a Halcyon week made no progress in 17 kills. The period now
 starts at 0.25 s, or five times the halt, and doubles; the same run finished after 12 rollbacks.

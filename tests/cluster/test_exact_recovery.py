@@ -170,6 +170,20 @@ def test_checkpoint_that_restores_another_state_does_not_change_the_digest(
     assert exceptions and all("LedgerMismatchError" in text for text in exceptions)
 
 
+def test_fast_forward_compares_its_ledger_after_its_last_checkpoint(
+    testbed, ring, expected, customize_python
+):
+    customize_python(
+        f"{RESTORE_WRONG_STATE}from lighttime.emulator.checkpoints import barrier\n"
+        "barrier.read_period_variable = lambda: 1000 if marker.exists() else 0.02\n"
+    )
+    options = ("--speed", 1, "--fast-forward", f"{END_S - 1} s", "--payload", "virtual")
+    testbed.run_command("run", ring, "--out", "run", *options)
+    assert read_summary(testbed.directory / "run")["digest"] == expected["digest"]
+    exceptions = testbed.take_exceptions()
+    assert exceptions and all("LedgerMismatchError" in text for text in exceptions)
+
+
 def test_resume_unpickles_no_checkpoint_of_another_user(testbed, ring, expected, monkeypatch):
     monkeypatch.setenv(PERIOD_VARIABLE, "0.1")
     run = FaultyRun(testbed, ring, 0, Random(1))

@@ -218,8 +218,6 @@ def _run_unpaced(
     heap_template.discard_unchanged_pages()
     _run_incarnations(context, sync, loop)
     if not context.status[STATUS_WALL_ORIGIN]:
-        if run_config.speed is None:
-            checkpoints.verify_ledger()
         loop.close()
         return True
     committer = sync.node.committer

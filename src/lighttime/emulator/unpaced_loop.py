@@ -56,6 +56,7 @@ class UnpacedLoop:
         self._sync = sync
         self._status = status
         self._checkpoints = checkpoints
+        self._can_roll_back = context.can_roll_back
         self._table = context.table
         self._store_directory = context.store_directory
         self._commits = DeferredCommits(context, sync)
@@ -121,10 +122,16 @@ class UnpacedLoop:
         return self._get_completed_time() > self._end_time
 
     def close(self) -> None:
+        self._verify_ledger()
         node = self._sync.node
         is_complete = self.is_complete()
         node.close(self._end_time if is_complete else node.now)
         self._status.write_status(self._end_time if is_complete else self._end_time - 1)
+
+    def _verify_ledger(self) -> None:
+        """A node that is recomputed beside paced ones lacks their frames, so it may differ."""
+        if self._can_roll_back():
+            self._checkpoints.verify_ledger()
 
     def _run_events(self) -> int:
         """Run one step, which includes all events of its last time. Return the next event time."""
@@ -223,6 +230,7 @@ class UnpacedLoop:
                 self._has_finished = True
                 self._status.phase = PHASE_FINISHED
             elif self._commits.confirm_all_releases():  # a paced node recovers from its store
+                self._verify_ledger()
                 self._has_finished = True
                 self._status.phase = PHASE_FINISHED
                 # Once the clock has started, the store cannot be recomputed.
