@@ -25,7 +25,7 @@ def find_lost_segments(burst_length, first=0, end=SEGMENT_COUNT):
     fault = make_fault("a", "b", loss=LOSS, burst=burst_length)
     contact = ContactCursor(make_run_config([("a", "b", 0, 9000)], faults=[fault]).actual, 0)
     contact.seek(0)
-    data_format = DataFormat(1, 1, REFERENCE_SEGMENT_SIZE, 0, False)
+    data_format = DataFormat(1, 1, 0, REFERENCE_SEGMENT_SIZE, 0, False)
     ranges = create_range(0, SEGMENT_COUNT * REFERENCE_SEGMENT_SIZE)
     transmission = DataTransmission(data_format, 0, 0, Segment(GREEN_END_OF_BLOCK), ranges, False)
     burst = Burst(transmission, 0, contact.rate)

@@ -59,11 +59,12 @@ class SegmentRadio(Radio):
     def _send_segment(self, burst, index):
         transmission = burst.transmission
         tail = transmission.tail if index == transmission.count - 1 else None
-        ranges, charge = NO_RANGES, 0
+        ranges, charge, priority = NO_RANGES, 0, transmission.priority
         if isinstance(transmission, DataTransmission):
             ranges = transmission.find_data_ranges(create_range(index, index + 1))
+            priority = transmission.data_format.priority
             charge = transmission.data_format.charge if tail else transmission.plain_charge
-        batch = Batch(transmission.session, transmission.priority, charge, ranges, tail)
+        batch = Batch(transmission.session, priority, charge, ranges, tail)
         self._engine.carry_batch(batch, burst.get_start_time(index + 1) + self.schedule.delay)
 
 

@@ -295,9 +295,9 @@ class Channel(Radio):
             if 0 < self._latest_frame_time - time <= compute_max_delay_drop(delay):
                 time = self._latest_frame_time
             self._latest_frame_time = time
-        ranges, charge = NO_RANGES, 0
+        ranges, charge, priority = NO_RANGES, 0, transmission.priority
         if isinstance(transmission, DataTransmission):
-            ranges = transmission.ranges
+            ranges, priority = transmission.ranges, transmission.data_format.priority
             if size < transmission.size:
                 if not len(segments):
                     segments = create_range(planned.first, planned.end)
@@ -307,7 +307,7 @@ class Channel(Radio):
                 charge = transmission.data_format.charge
                 if tail.block is None or tail.block.length > transmission.data_format.segment_size:
                     self._add_action_times(transmission.data_format, time, tail.reorder_time)
-        batch = Batch(transmission.session, transmission.priority, charge, ranges, tail)
+        batch = Batch(transmission.session, priority, charge, ranges, tail)
         first_start = burst.get_start_time(planned.first)
         frame = Frame(time, self.link, burst.start, first_start, end, end + delay, size, batch)
         self._output.emit_frame(self.peer, frame)

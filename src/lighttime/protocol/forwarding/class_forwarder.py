@@ -449,8 +449,12 @@ class ClassForwarder(Forwarder):
         if queue.spare_size < 0 or queue.plan_time <= now or now >= queue.extension_end:
             return False
         first, last = queue.planned[0], queue.planned[-1]
-        if queue.priority == EXPEDITED and last.hop is not first.hop and last.size <= 0:
-            return False  # bulk may have started on that hop since its assignment ended
+        if (
+            queue.priority == EXPEDITED
+            and last is not first
+            and (was_empty or (last.hop is not first.hop and last.size <= 0))
+        ):
+            return False  # bulk may have started on an additional hop while nothing waited for it
         is_head = queue.get_head() is bundle_range
         allocation = (last if queue.is_complete else first).allocation
         route = allocation.route

@@ -95,7 +95,7 @@ def encode_burst(burst: Burst, engine: int, peer_engine: int, block_data: bytes)
         start, end = transmission.find_data_ranges(create_range(index, index + 1))
         is_tail = index == transmission.count - 1
         charge = data_format.charge if is_tail else transmission.plain_charge
-        reservation = bytes([transmission.priority]) + encode_sdnvs(charge)
+        reservation = bytes([data_format.priority]) + encode_sdnvs(charge)
         if data_format.has_pointer:
             bundle_start = bundle_starts[bisect_left(bundle_starts, start)]
             reservation += struct.pack(">H", min(bundle_start, end) - start)

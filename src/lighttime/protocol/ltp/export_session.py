@@ -224,7 +224,7 @@ class ExportSession(DataSender):
             and count_bundles(block) > 1
         )
         self._format = DataFormat(
-            table.hop.engine, session, parameters.segment_size, charge, has_pointer
+            table.hop.engine, session, self.priority, parameters.segment_size, charge, has_pointer
         )
         self._serial = choose_first_serial(session)
         self._checkpoints: list[Checkpoint] = []  # unanswered
@@ -533,8 +533,7 @@ class ExportSession(DataSender):
         if self.link is None:
             loss = hop.round_trip.outbound.find_max_loss(departure - 1)
         segment_type = CHECKPOINT_END_OF_BLOCK if end == self._length else CHECKPOINT_END_OF_RED
-        # `priority` selects the storage limit of the receiver. No repetition is expedited.
-        priority = min(self.priority, NORMAL)
+        priority = min(self.priority, NORMAL)  # no repetition takes airtime as expedited
         transmissions: list[DataTransmission] = []
         for _ in range(hop.parameters.count_repetitions(end, loss)):
             tail = Segment(segment_type, self._serial, 0, self.block)

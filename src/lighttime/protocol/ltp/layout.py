@@ -77,9 +77,17 @@ class DataFormat:
     """What the data segments of one session share."""
 
     def __init__(
-        self, engine: int, session: int, segment_size: int, charge: int, has_pointer: bool
+        self,
+        engine: int,
+        session: int,
+        priority: int,
+        segment_size: int,
+        charge: int,
+        has_pointer: bool,
     ) -> None:
         self.session = session
+        # Of the block. It selects the receiver's storage limit, also for a repetition.
+        self.priority = priority
         self.segment_size = segment_size
         self.charge = charge
         self.has_pointer = has_pointer  # to the first bundle that starts in the segment
