@@ -57,7 +57,6 @@ def test_copy_and_deletion_of_a_live_run_loses_no_bundle_silently(testbed, pause
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing a file's owner needs root")
-@mark_open_bug("commands-of-root")
 @pytest.mark.usefixtures("paused_launcher")
 def test_control_by_root_leaves_the_command_log_to_the_owner(testbed):
     run_directory = testbed.directory / "run"
@@ -67,7 +66,6 @@ def test_control_by_root_leaves_the_command_log_to_the_owner(testbed):
     assert (run_directory / "control" / "commands.json").stat().st_uid == OTHER_USER_ID
 
 
-@mark_open_bug("backlog-omits-paused-submissions")
 @pytest.mark.usefixtures("paused_launcher")
 def test_backlog_of_a_stopped_run_has_the_submissions_of_its_last_pause(testbed):
     testbed.run_command(*SEND_ARGUMENTS)
