@@ -16,6 +16,7 @@ from lighttime.plan.digest import compute_digest
 from lighttime.plan.file_system import replace_file
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
+from lighttime.solvers.planned_past import PlannedPast
 from lighttime.solvers.tables import build_routing_tables
 
 _DIRECTORY_PREFIX: Final = "lighttime-pasts-"
@@ -86,19 +87,22 @@ class SharedFiles:
                 break
         return path.exists()
 
-    def build_routing_tables(self, plan: Plan, settings: Settings) -> dict[str, IntArray]:
+    def build_routing_tables(
+        self, plan: Plan, settings: Settings, past: PlannedPast | None
+    ) -> dict[str, IntArray]:
         """Return `solvers.tables.build_routing_tables`, which all samples of a plan share."""
         plan, built = replace(plan, schedule=None), list[dict[str, IntArray]]()
 
         def save_tables() -> None:
-            built.append(build_routing_tables(plan, settings))
+            built.append(build_routing_tables(plan, settings, past))
             with replace_file(path, sync=False) as temporary_path:
                 temporary_path.write_bytes(pickle.dumps(built[0]))
 
-        with contextlib.suppress(OSError), self.open_entry(("tables", plan, settings)) as directory:
+        key = ("tables", plan, settings, past)
+        with contextlib.suppress(OSError), self.open_entry(key) as directory:
             if self.create_once(path := directory / "tables", save_tables) and not built:
                 built.append(pickle.loads(path.read_bytes()))
-        return built[0] if built else build_routing_tables(plan, settings)
+        return built[0] if built else build_routing_tables(plan, settings, past)
 
     def _evict_entries(self) -> None:
         """Delete the least recently used entries that no process has open."""

@@ -52,10 +52,11 @@ from lighttime.scenario.run_config import Crash, PayloadMode, PlanRevision, RunC
 from lighttime.scenario.traffic_limit import check_traffic_limit
 from lighttime.scenario.traffic_selection import select_plan_traffic, select_scenario_traffic
 from lighttime.scenario.usable_time import restore_schedule
+from lighttime.solvers.planned_past import PlannedPast
 from lighttime.solvers.route_samples import limit_fragment_sizes
 from lighttime.solvers.tables import build_routing_tables
 
-TableBuilder = Callable[[Plan, Settings], dict[str, IntArray]]
+TableBuilder = Callable[[Plan, Settings, PlannedPast | None], dict[str, IntArray]]
 
 
 def resolve_plan(
@@ -141,7 +142,7 @@ def _plan_first_revision(
     raise_problems(check_traffic_limit(scenario, plan, settings))
     revisions = scenario.revisions
     first_plan = replace(plan, contacts=revisions[0].contacts) if revisions else plan
-    tables = build_tables(first_plan, settings)
+    tables = build_tables(first_plan, settings, None)
     plan = replace(plan, flows=limit_fragment_sizes(first_plan, settings, tables))
     plan = choose_backlog_fragments(scenario, plan, settings)
     raise_problems(check_traffic_limit(scenario, plan, settings))  # with the routes' fragment sizes
@@ -153,11 +154,14 @@ def _plan_revision(
     plan: Plan,
     settings: Settings,
     revision: PlanRevision,
+    earlier: list[PlanRevision],
     build_tables: TableBuilder,
 ) -> PlanRevision:
     """Return a later `revision` with its routing tables and fragment sizes."""
     revised_plan = replace(plan, contacts=revision.contacts)
-    tables = build_tables(revised_plan, settings)
+    times = [item.time for item in (*earlier, revision)]
+    past = PlannedPast(times, [item.routing_tables for item in earlier]) if revision.time else None
+    tables = build_tables(revised_plan, settings, past)
     flows = limit_fragment_sizes(revised_plan, settings, tables)
     raise_problems(check_traffic_limit(scenario, replace(plan, flows=flows), settings))
     tables[FRAGMENT_LIMITS_TABLE] = np.array([flow.max_fragment_size for flow in flows], np.int64)
@@ -277,11 +281,13 @@ def build_run_config(
         if count := sum(source.time <= revision.time for source in sources):
             branch = branches[count - 1]
             planned = _plan_revision(
-                scenario, plans[count], branch.settings, revision, build_tables
+                scenario, plans[count], branch.settings, revision, revisions, build_tables
             )
             revisions.append(_remove_reservations(planned, branch.priority_changes))
         else:
-            revisions.append(_plan_revision(scenario, plan, settings, revision, build_tables))
+            revisions.append(
+                _plan_revision(scenario, plan, settings, revision, revisions, build_tables)
+            )
     plan = plans[-1]
     raise_problems(check_backlog_storage(scenario, plan, settings))
     raise_problems(check_backlog_deadlock(scenario, plan, settings))

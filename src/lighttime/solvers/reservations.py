@@ -74,9 +74,14 @@ class _Schedule(NamedTuple):
 
 
 def build_reservation_table(
-    plan: Plan, settings: Settings, tables: dict[str, IntArray], search: RouteSearch
+    plan: Plan,
+    settings: Settings,
+    tables: dict[str, IntArray],
+    search: RouteSearch,
+    is_required: bool = False,
 ) -> dict[str, IntArray] | None:
-    """Return no table if the cheapest routes fit, "reservations" if other paths do, or else None.
+    """Return "reservations" if paths fit, or else None; unless `is_required`, no table if the
+    cheapest routes fit.
 
     Its fields are node, stream, sequence number, earlier hops, next hop, release time, due time,
     end of the contact, and arrival at the destination.
@@ -94,7 +99,7 @@ def build_reservation_table(
     # Deadlines may order the submissions only if each of them then has a path.
     for uses_deadlines in (True, False) if get_flow_table(plan).deadline_streams else (False,):
         planner = _Planner(plan, settings, search, tables["hop_costs"].tolist(), uses_deadlines)
-        if planner.fits_cheapest_routes():
+        if not (is_required and planner.due_times) and planner.fits_cheapest_routes():
             return {}
         best = _search_best_schedule(planner)
         if len(best.paths) == len(planner.due_times):

@@ -3,6 +3,7 @@
 from typing import Final
 
 import numpy as np
+from msgspec import structs
 
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
@@ -17,9 +18,11 @@ from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.bundle_sizes import derive_bundle_sizes
 from lighttime.solvers.contention import estimate_contention, estimate_stranded_share
 from lighttime.solvers.deadline_safety import find_endangered_expiries
+from lighttime.solvers.planned_past import PlannedPast, RemainingTraffic
 from lighttime.solvers.quotas import build_quota_tables
 from lighttime.solvers.reservations import build_reservation_table
 from lighttime.solvers.route_samples import (
+    BUNDLE_SIZES_TABLE,
     choose_hop_costs,
     choose_targets,
     create_sampling_search,
@@ -35,8 +38,10 @@ _REFERENCE_WINDOW_COUNT: Final = 40_000
 _AMPLE_LOAD: Final = 2  # if this many times the traffic fits, quotas only add latency
 
 
-def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
-    """Return the tables of `settings.routing.algorithm` by name."""
+def build_routing_tables(
+    plan: Plan, settings: Settings, past: PlannedPast | None = None
+) -> dict[str, IntArray]:
+    """Return the tables of `settings.routing.algorithm` by name. A revised plan has a `past`."""
     algorithm, delay = settings.routing.algorithm, settings.processing_delay
     rates = plan.contacts.rate if algorithm in ("cgr", "sabr") else _compute_goodput(plan, settings)
     tables = build_graph_tables(plan, rates)
@@ -51,14 +56,46 @@ def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
     if algorithm == "balanced":
         # Planners count on blocks of the base size, and contended stores on their turnover.
         growth = {BLOCK_GROWTH_TABLE: np.array([BLOCK_GROWTH_DIVISOR])}
-        tables |= _plan_traffic(plan, settings, tables, search) or growth
+        tables |= _plan_remaining_traffic(plan, settings, tables, search, past) or growth
         tables[PRODUCT_SELECTION_TABLE] = np.ones(1, np.int64)
         tables |= find_endangered_expiries(plan, search, hop_costs)
     return tables
 
 
+def _plan_remaining_traffic(
+    plan: Plan,
+    settings: Settings,
+    tables: dict[str, IntArray],
+    search: RouteSearch,
+    past: PlannedPast | None,
+) -> dict[str, IntArray]:
+    """Return `_plan_traffic` for what `past` has left, unless no revision needs a planner."""
+    if past is None or not (past.has_table("quotas") or past.has_table("reservations")):
+        planned = _plan_traffic(plan, settings, tables, search)
+        if past is None or not planned:
+            return planned
+    remaining = RemainingTraffic(plan, settings.processing_delay, past)
+    if BUNDLE_SIZES_TABLE in tables:
+        tables = tables | {BUNDLE_SIZES_TABLE: tables[BUNDLE_SIZES_TABLE][remaining.streams]}
+    if past.has_table("quotas") and settings.routing.planner == "auto":
+        # Quotas divide submissions freely, so the past has volumes, and no location for each.
+        settings = structs.replace(
+            settings, routing=structs.replace(settings.routing, planner="quotas")
+        )
+    planned = _plan_traffic(
+        remaining.plan, settings, tables, search, past.has_table("reservations")
+    )
+    if "reservations" in planned:
+        planned["reservations"] = remaining.restore_identities(planned["reservations"])
+    return planned
+
+
 def _plan_traffic(
-    plan: Plan, settings: Settings, tables: dict[str, IntArray], search: RouteSearch
+    plan: Plan,
+    settings: Settings,
+    tables: dict[str, IntArray],
+    search: RouteSearch,
+    keeps_reservations: bool = False,
 ) -> dict[str, IntArray]:
     """Return reservations if they fit, and otherwise quotas if the plan is contended."""
     planner = settings.routing.planner
@@ -69,7 +106,7 @@ def _plan_traffic(
         return {}
     if planner == "quotas":
         return build_quota_tables(plan, settings, search)
-    reservations = build_reservation_table(plan, settings, tables, search)
+    reservations = build_reservation_table(plan, settings, tables, search, keeps_reservations)
     if reservations is not None or planner == "reservations":
         return reservations or {}
     min_contention = _MIN_CONTENTION * max(1, window_count / _REFERENCE_WINDOW_COUNT)

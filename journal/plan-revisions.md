@@ -1,0 +1,33 @@
+# Planning a revision from the planned past
+
+## Problem
+
+Each revision was planned as the whole forecast on the revised contacts. An added downlink for an empty orbiter made the new plan
+assume that data had gone there, so it sent more to a full one, and 11 of 40 files expired (`protocol-added-pass-replans-the-past`).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Replay the planned past in process | Exact, but `scenario` may not import the emulator, and `control apply` would take minutes on 1,000 nodes. Rejected on paper. |
+| Fix the earlier transfers inside each solver | Two implementations, and no answer when the planner changes between revisions. Rejected on paper. |
+| Keep the earlier tables if a revision only adds time | No added pass could meet a deadline, and used quotas would be restored. Rejected on paper. |
+| Move ranges along the earlier tables, and plan what remains (chosen) | The solvers are unchanged. Stored traffic becomes a listed flow at its holder. |
+
+The figures are from random plans of two or three rovers and two to four orbiters at 50% to 110% load. Two thirds add a pass, and the others cancel one.
+"Below" counts the additions that deliver over 1% less than the plan without them.
+
+| Step | Plans | Below, before and after | Better and worse than before, by over 1% |
+|---|---|---|---|
+| A transfer happens at its planned time | 100 | 7, 8 | 9, 6 |
+| It takes the first idle airtime to its next hop; quotas follow quotas | 200 | 10, 5 | 19, 6 |
+| Reservations follow reservations, even if the cheapest routes seem to fit | 101 (100 new) | 9, 2 | 12, 2 |
+
+The first step was a wrong guess: a node sends as soon as its next hop is in contact, even if the quota is for a later pass, so one
+orbiter held 50 MB where 4 MB were expected. After quotas, reservations failed because quotas divide a submission among relays, and
+the past then has volumes but no location for each submission.
+
+## What remains
+
+The worst addition of the last row loses 2.2% (one product), against 10.3% before. The past is an estimate: it has no second copies,
+losses or storage limits, and treats an update of some nodes as one of all.

@@ -1,0 +1,242 @@
+"""Where the earlier revisions of a plan have left its traffic (journal/plan-revisions.md).
+
+A revision is planned from there. Planning the whole forecast again would assume another past.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
+from dataclasses import replace
+from typing import Final, NamedTuple
+
+import numpy as np
+from msgspec import structs
+
+from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER
+from lighttime.plan.model import Endpoint, Flow, IntArray, Plan, SubmissionList
+from lighttime.plan.submissions import attach_submissions
+from lighttime.protocol.routing.graph import WINDOW_OFFSET
+from lighttime.protocol.routing.policies import PolicyRestrictions
+from lighttime.protocol.routing.quotas import QuotaTable
+from lighttime.protocol.routing.reservations import Reservation, load_reservations
+from lighttime.protocol.routing.search import RouteSearch
+from lighttime.protocol.routing.window import GraphWindow
+
+# The past traffic moves in about this many ranges. Reservations are for fewer submissions.
+_RANGE_COUNT: Final = 4000
+_MIN_FLOW_RANGE_COUNT: Final = 4
+
+
+class PlannedPast(NamedTuple):
+    """`tables[i]` were in force from `times[i]` on, and the new revision is from `times[-1]` on."""
+
+    times: list[int]
+    tables: list[dict[str, IntArray]]
+
+    def has_table(self, name: str) -> bool:
+        return any(name in item for item in self.tables)
+
+
+class _Range(NamedTuple):
+    """Submissions `first:end` of `stream`, ready at `node` at `time` after `depth` hops."""
+
+    stream: int
+    first: int
+    end: int
+    size: int
+    expiry: int
+    node: int
+    time: int
+    depth: int = 0
+
+
+class _Hop(NamedTuple):
+    receiver: int
+    arrival: int
+
+
+class _Revision:
+    """Forwards ranges as the nodes would under `tables`, in transfers that start before `end`."""
+
+    def __init__(
+        self, plan: Plan, tables: dict[str, IntArray], processing_delay: int, end: int
+    ) -> None:
+        self.end = end
+        self._plan, self._tables = plan, tables
+        self._search = RouteSearch(tables, processing_delay)
+        self._policies = PolicyRestrictions(plan, self._search)
+        self._airtimes: dict[int, int] = defaultdict(int)  # that earlier ranges take, by window
+        self._quotas: dict[int, QuotaTable] = {}  # by node
+        self._reservations: dict[int, dict[tuple[int, int, int], Reservation]] = {}  # by node
+        quotas = tables.get("quotas", np.empty((2, 0), np.int64))
+        self._quota_pairs = set(zip(*quotas[:2].tolist(), strict=True))  # (node, destination)
+
+    def take_hop(self, item: _Range) -> _Hop | None:
+        """Return the next hop of `item`, or None if it stays at its node."""
+        node, flow = item.node, self._plan.flows[item.stream]
+        if node not in self._quotas:
+            self._quotas[node] = QuotaTable(self._tables.get("quotas"), node, self._search)
+            self._reservations[node] = load_reservations(self._tables.get("reservations"), node)
+        if reservation := self._reservations[node].get((item.stream, item.first, item.depth)):
+            return self._follow_reservation(item, reservation)
+        if flow.priority != EXPEDITED and (node, flow.destination.node) in self._quota_pairs:
+            return self._follow_quota(item, flow)
+        return self._follow_cheapest_route(item, flow)
+
+    def _follow_reservation(self, item: _Range, reservation: Reservation) -> _Hop | None:
+        receiver = reservation.next_hop
+        hop = self._send_to_neighbor(item, receiver, max(item.time, reservation.release_time))
+        if hop is None and reservation.due_time < self.end:
+            return _Hop(
+                receiver, self._search.find_route(item.node, receiver, reservation.due_time)[0]
+            )
+        return hop
+
+    def _follow_quota(self, item: _Range, flow: Flow) -> _Hop | None:
+        for quota in reversed(self._quotas[item.node].list_quotas(0, flow.destination.node)):
+            if quota.end > item.time and quota.arrival <= item.expiry:
+                quota.size -= item.size
+                receiver = self._search.get_receiver(quota.window)
+                return self._send_to_neighbor(item, receiver, max(item.time, quota.start))
+        return None
+
+    def _send_to_neighbor(self, item: _Range, receiver: int, time: int) -> _Hop | None:
+        """Use the first idle airtime from `time` on, as a node does, even if a later is planned."""
+        offsets, ends = self._search.links[WINDOW_OFFSET], self._search.tables.ends
+        departure, window = self.end, -1
+        for link in self._plan.find_links(item.node, receiver):
+            first = bisect_right(ends, time, offsets[link], offsets[link + 1])
+            for index in range(first, offsets[link + 1]):
+                if (start := self._find_departure(index, time)) < ends[index]:
+                    departure, window = min((departure, window), (start, index))
+                    break
+        return self._book_window(window, time, item.size) if window >= 0 else None
+
+    def _follow_cheapest_route(self, item: _Range, flow: Flow) -> _Hop | None:
+        excluded = dict(self._policies.get_flow_restrictions(flow) or {})
+        hop_cost = self._tables["hop_costs"].item(int(flow.priority == EXPEDITED))
+        while route := self._search.find_route(
+            item.node,
+            flow.destination.node,
+            item.time,
+            ready_times=excluded,
+            hop_cost=hop_cost,
+            deadline=item.expiry,
+        )[1]:
+            departure = self._find_departure(route[0], item.time)
+            if departure < min(self.end, self._search.tables.ends[route[0]]):
+                return self._book_window(route[0], item.time, item.size)
+            if departure >= self.end:
+                break
+            excluded[route[0]] = NEVER
+        return None
+
+    def _find_departure(self, index: int, time: int) -> int:
+        return max(time, int(self._search.tables.starts[index]) + self._airtimes[index])
+
+    def _book_window(self, index: int, time: int, size: int) -> _Hop:
+        window, departure = GraphWindow(self._search, index), self._find_departure(index, time)
+        airtime = int(size * window.byte_time)
+        self._airtimes[index] += airtime
+        return _Hop(window.receiver, min(window.end, departure + airtime) + window.latency)
+
+
+def _list_ranges(plan: Plan, time: int) -> list[_Range]:
+    """Return the submissions before `time` at their sources, in the order of their service."""
+    counts = [flow.count_submissions(time) for flow in plan.flows]
+    total_size = max(1, sum(flow.count_bytes(time) for flow in plan.flows))
+    ranges, is_sparse = [], sum(counts) <= _RANGE_COUNT
+    for stream, (flow, count) in enumerate(zip(plan.flows, counts, strict=True)):
+        range_count = _MIN_FLOW_RANGE_COUNT + _RANGE_COUNT * flow.count_bytes(time) // total_size
+        range_count = count if is_sparse else min(count, range_count)
+        bounds = np.arange(range_count + 1) * count // max(1, range_count)
+        first, end = bounds[:-1], bounds[1:]
+        sizes = np.diff(flow.sum_sizes(bounds) + BUNDLE_HEADER_SIZE * bounds)
+        times = flow.get_times((first + end) // 2)
+        expiries = (times + flow.get_lifetimes((first + end) // 2)).clip(max=plan.end)
+        rows = np.column_stack([first, end, sizes, expiries, times.clip(0)]).tolist()
+        ranges += [
+            _Range(stream, start, stop, size, expiry, flow.source.node, ready_time)
+            for start, stop, size, expiry, ready_time in rows
+        ]
+    return sorted(ranges, key=lambda item: (-plan.flows[item.stream].priority, item.time))
+
+
+def _locate_ranges(plan: Plan, processing_delay: int, past: PlannedPast) -> list[_Range]:
+    """Return the ranges that are still on their way when the new revision begins."""
+    revisions = [
+        _Revision(plan, tables, processing_delay, end)
+        for tables, end in zip(past.tables, past.times[1:], strict=True)
+    ]
+    located = []
+    for item in _list_ranges(plan, past.times[-1]):
+        destination = plan.flows[item.stream].destination.node
+        while item.node != destination and item.time < min(item.expiry, past.times[-1]):
+            revision = revisions[bisect_right(past.times, item.time) - 1]
+            hop = revision.take_hop(item) if item.depth < 2 * len(plan.nodes) else None
+            if hop is None:
+                item = item._replace(time=revision.end)
+            else:
+                item = item._replace(node=hop.receiver, time=hop.arrival, depth=item.depth + 1)
+        if item.node != destination and item.time < item.expiry:
+            located.append(item)
+    return located
+
+
+class RemainingTraffic:
+    """`plan` has the flows' later submissions, and a flow per stream and node for the earlier ones.
+
+    `streams` has the original stream of each of its flows.
+    """
+
+    def __init__(self, plan: Plan, processing_delay: int, past: PlannedPast) -> None:
+        time = past.times[-1]
+        flows, self.streams = [], []
+        # By flow: the first original sequence number, or each row's number and hop count.
+        self._origins: list[int | IntArray] = []
+        for stream, flow in enumerate(plan.flows):
+            if flow.count_submissions(time) < flow.count_submissions(plan.end):
+                flows.append(flow.select_period(time, plan.end))
+                self.streams.append(stream)
+                self._origins.append(flow.count_submissions(time))
+        groups: dict[tuple[int, int], list[_Range]] = defaultdict(list)
+        for item in _locate_ranges(plan, processing_delay, past):
+            groups[item.stream, item.node].append(item)
+        for (stream, node), ranges in sorted(groups.items()):
+            flow, origins = _build_stored_flow(plan.flows[stream], node, ranges)
+            flows.append(flow)
+            self.streams.append(stream)
+            self._origins.append(origins)
+        self.plan = replace(plan, flows=flows)
+
+    def restore_identities(self, reservations: IntArray) -> IntArray:
+        """Return `reservations` for `plan`, with the run's streams, sequence numbers and depths."""
+        rows = reservations.T.tolist()
+        for row in rows:
+            origins = self._origins[row[1]]
+            sequence, depth = (
+                (origins + row[2], 0) if isinstance(origins, int) else origins[:, row[2]].tolist()
+            )
+            row[1:4] = self.streams[row[1]], sequence, depth + row[3]
+        return np.array(sorted(rows), dtype=np.int64).T.copy()
+
+
+def _build_stored_flow(flow: Flow, node: int, ranges: list[_Range]) -> tuple[Flow, IntArray]:
+    """Return the `ranges` of `flow` as submissions at `node`, and their numbers and hop counts."""
+    ranges = sorted(ranges, key=lambda item: (item.time, item.first))
+    numbers = np.concatenate([np.arange(item.first, item.end) for item in ranges])
+    counts = [item.end - item.first for item in ranges]
+    times, depths = np.repeat([(item.time, item.depth) for item in ranges], counts, axis=0).T
+    ages = times - flow.get_times(numbers)
+    lifetimes, deadlines = (
+        np.where(column < NEVER, (column - ages).clip(1), NEVER)
+        for column in (flow.get_lifetimes(numbers), flow.get_deadlines(numbers))
+    )
+    rows = SubmissionList(times.copy(), flow.get_sizes(numbers), lifetimes, deadlines)
+    stored = structs.replace(
+        flow,
+        name=f"{flow.name}@{node}",
+        source=Endpoint(node, 0),
+        original_source=flow.bundle_source,
+        retry=False,
+    )
+    return attach_submissions(stored, rows), np.array([numbers, depths])
