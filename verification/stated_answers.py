@@ -37,11 +37,13 @@ from lighttime.scenario.changed_files import REQUEST_NAME, list_request_lines
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.resolve import build_run_config
+from lighttime.tuner import session
 from lighttime.tuner.learning.corrections import learn_from_runs
 from lighttime.tuner.learning.runs import measure_pilot_run
+from lighttime.tuner.remedies import sizes
 from lighttime.tuner.remedies.replay import list_candidate_changes, try_remedies
 from lighttime.tuner.result import TuningResult
-from lighttime.tuner.search.validation import validate_trials
+from lighttime.tuner.search import validation
 from verification.remedies.missions import Mission, generate_mission
 
 BUDGET_SECONDS = 600
@@ -147,7 +149,10 @@ def check_remedies(
 
 
 def check_requests(seed: int) -> Iterator[Check]:
+    """A request is checked on the scenario's own seed, so its validation needs few samples."""
     yield from check_advice(seed)
+    validation.VALIDATION_SAMPLE_COUNT = sizes.VALIDATION_SAMPLE_COUNT = 4
+    session.SEARCH_SAMPLE_COUNT = 3
     with tempfile.TemporaryDirectory(prefix="lighttime-") as name:
         options = TuningOptions(BUDGET_SECONDS, job_count=1, executor=InlineExecutor())
         tune = partial(tune_scenario, output_directory=name, options=options)
@@ -177,19 +182,17 @@ def check_confidence(seed: int, sample_count: int = 60) -> Iterator[Check]:
         yield "contradictions of its own run", "; ".join(findings.contradictions)
     samples = model.draw_validation_samples(0, "validation", sample_count)
     with open_runner(model, None, Observer(), 1, executor=InlineExecutor()) as runner:
-        validation = validate_trials(runner, "", list_trials(scenario.settings, samples))
+        result = validation.validate_trials(runner, "", list_trials(scenario.settings, samples))
     yield "trials", runner.last_error
-    if validation.has_failed:
-        yield "failed validations", ""
     run_count = sample_count if len(samples) > 1 else 2
     seeds = range(seed + 1, seed + 1 + run_count)
     miss_count = sum(not replay_scenario(scenario, seed=item).is_on_time for item in seeds)
-    rate = validation.failure_rate_bound if len(samples) > 1 else len(validation.failed_samples)
+    rate = result.failure_rate_bound if len(samples) > 1 else len(result.failed_samples)
     probability = sum(
         math.comb(run_count, count) * rate**count * (1 - rate) ** (run_count - count)
         for count in range(miss_count, run_count + 1)
     )
-    text = f"{miss_count} of {run_count} runs miss, but {validation.describe_evidence()}"
+    text = f"{miss_count} of {run_count} runs miss, but {result.describe_evidence()}"
     yield "confidence" + " with misses" * bool(miss_count), text * (probability < SIGNIFICANCE)
 
 

@@ -1,9 +1,9 @@
-# `control export` after `--duration` has emptied a listed flow
+# `control export` after `--duration` had emptied a listed flow (K48)
 
-A flow of the submissions list exists only through its rows. If `--duration` removes them all, the run keeps the empty flow and the
-exported files do not, so the later flows get other stream numbers. `export` warns, and its replay has another digest. In the case
-that was measured, the bytes and latencies were equal.
-
-A fix needs either a way to declare an empty list, or a run without such flows, whose settings must then remain valid.
-
-Test: `test_export_keeps_the_streams_after_a_list_that_the_duration_empties` in `tests/emulator/test_changed_scenarios.py`.
+- **Found by:** a test of `control export` with `--duration`.
+- **Symptom:** `export` warned, and its replay had another digest.
+- **Cause:** A flow of the submissions list existed only through its rows. The run kept the empty flow and the files did not, so later flows got other
+  stream numbers. A `start` after all of a flow's rows did the same.
+- **Fix:** With `files.keep_empty_flows`, a row at the plan's end declares its flow, and `export` writes one for each empty flow. Letting every such row
+  declare a flow would have renumbered the streams of existing scenarios.
+- **Test:** `test_export_keeps_the_streams_after_a_list_that_the_duration_empties` in `tests/emulator/test_changed_scenarios.py`.

@@ -139,9 +139,12 @@ def test_sample_with_more_traffic_keeps_the_measured_rates():
     assert set(run_config.actual.rate.tolist()) == {25_000}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/export-of-an-empty-list.md")
 def test_export_keeps_the_streams_after_a_list_that_the_duration_empties(tmp_path):
     row = {"time": 9000, "source": "mars", "destination": "earth", "flow": "atlas", "size": "1 kB"}
     scenario = make_mars_scenario(extra_rows=[row | {"name": "map", "deadline": "1 h"}])
     Rehearsal(tmp_path / "run", scenario, duration=3000 * SECOND)
     assert write_rehearsal(tmp_path / "run", tmp_path / "out") == []
+    written = load_scenario(tmp_path / "out")
+    assert written.warnings == []
+    run_configs = build_run_config(scenario, duration=3000 * SECOND), build_run_config(written)
+    assert len({tuple(run_in_process(item)) for item in run_configs}) == 1

@@ -7,16 +7,19 @@ from msgspec import structs
 
 from lighttime import apply_changes
 from lighttime.plan.constants import SECOND
+from lighttime.plan.errors import InputError
 from lighttime.scenario.changes import AddedContact, Change, change_scenario
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.scenario.traffic_selection import select_scenario_traffic
+from lighttime.tuner.scenario_source import load_scenario_or_run
 from tests.support.input_files import load_scenario_text
 from tests.support.pass_plans import (
     build_orbiter,
     list_actual,
     list_passes,
+    list_rows,
     make_product,
     reload_scenario,
 )
@@ -174,3 +177,30 @@ def test_further_files_count_their_days_like_the_plan(tmp_path, convert_scenario
     option = convert_scenario(apply_changes(scenario, 500))
     rows = list_actual(apply_changes(option, add_contacts=tmp_path / "extra.csv"))
     assert rows[1][0] - rows[0][0] == 2 * 86_400
+
+
+def test_backlog_cannot_be_dropped_at_the_start():
+    row = {"node": "orbiter", "destination": "station", "size": "1 kB", "flow": "science"}
+    scenario = build_orbiter(PLANNED, backlog=[row | {"name": "stored"}])
+    with pytest.raises(InputError, match="an accepted one cannot be dropped"):
+        apply_changes(scenario, products=[{"name": "stored", "drop": True}])
+    option = apply_changes(scenario, products=[{"flow": "science", "drop": True}])
+    assert "the rule skips 1 product" in option.warnings[-1]
+    plan = build_run_config(option).plan
+    assert [flow.count_submissions(plan.end) for flow in plan.flows] == [0, 1]
+
+
+@pytest.mark.parametrize("has_change", [False, True])
+def test_run_keeps_the_outages_that_its_release_drew(tmp_path, has_change):
+    periods = [(start, start + 100) for start in range(100, 9000, 300)]
+    changes = [{"at": 50, "settings": ["timers.margin=2s"]}] * has_change
+    scenario = build_orbiter(list_passes(*periods), error_model={"lost": 0.5}, changes=changes)
+    run_config = replace(build_run_config(scenario), seed=1)  # seed 1 draws other outages
+    save_run_config(run_config, tmp_path / "input")
+    scenario = load_scenario_or_run(tmp_path)
+    assert "draws other outages" in scenario.warnings[0]
+    expected = list_rows(run_config.plan, run_config.actual)
+    assert list_actual(scenario) == expected
+    rows = list_actual(replace(reload_scenario(apply_changes(scenario, 4550)), seed=9))
+    assert rows != expected
+    assert [row for row in rows if row[0] < 4550] == [row for row in expected if row[0] < 4550]

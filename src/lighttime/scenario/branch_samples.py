@@ -251,6 +251,3 @@ def number_loss_links(base: Scenario) -> IntArray:
     is_planned = np.any([np.diff(table.offsets) > 0 for table in tables], axis=0)
     keys = compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
     return np.where(is_planned, is_planned.cumsum() - 1, keys)
-
-
-sample_branch_contacts = sample_contacts

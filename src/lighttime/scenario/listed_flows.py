@@ -6,6 +6,7 @@ A backlog also has one per node, `green_size` and `report_to`.
 import unicodedata
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from typing import TypeVar
 
@@ -216,14 +217,20 @@ def _group_rows(
 
 
 def build_listed_flows(
-    table: CsvTable, plan: Plan, first_day: int | None, warnings: list[str]
+    table: CsvTable,
+    plan: Plan,
+    first_day: int | None,
+    warnings: list[str],
+    keeps_empty_flows: bool = False,
 ) -> list[Flow]:
     """Return the flows of the valid rows of `table`, which records the problems of the others.
 
-    `first_day` is that of the planned contacts' `ContactList`.
+    `first_day` is that of the planned contacts' `ContactList`. With `keeps_empty_flows`, a row at
+    `plan.end` declares its flow.
     """
-    groups = _group_rows(table, plan, _parse_rows(table, plan, first_day, 0), warnings)
-    return _name_shared_classes([flow for flow, _ in groups], plan)
+    rows = _parse_rows(table, plan, first_day, 0)
+    groups = _group_rows(table, replace(plan, end=plan.end + keeps_empty_flows), rows, warnings)
+    return _name_shared_classes([flow.select_period(0, plan.end) for flow, _ in groups], plan)
 
 
 def build_backlog_flows(

@@ -350,7 +350,9 @@ class _ScenarioLoader:
         plan = replace(plan, flows=[flow for flow, _ in flows])
         locations = {flow.name: entry.locate_key() for flow, entry in flows}
         if submissions := self._read_file(self.table.files.submissions, read_submission_table):
-            listed_flows = build_listed_flows(submissions, plan, self.first_day, self.warnings)
+            listed_flows = build_listed_flows(
+                submissions, plan, self.first_day, self.warnings, self.table.files.keep_empty_flows
+            )
             plan = replace(plan, flows=plan.flows + listed_flows)
             self.problems += submissions.list_problems()
             locations |= {flow.name: submissions.path for flow in listed_flows}

@@ -52,7 +52,7 @@ def _match_rows(rule: ProductTable, flow: Flow) -> NDArray[np.bool_]:
 
 
 def _count_past_rows(flow: Flow, time: int) -> int:
-    """Return how many submissions exist before `time`. A backlog is input at plan time 0."""
+    """Return how many submissions exist before `time`. At time 0, a backlog can change flows."""
     return flow.count_submissions(NEVER if flow.is_backlog else time) if time else 0
 
 
@@ -60,7 +60,7 @@ def count_matches(rule: ProductTable, flows: Sequence[Flow], time: int) -> tuple
     """Return how many submissions match `rule` before `time`, and how many from then on."""
     past_count = total_count = 0
     for flow in flows:
-        first = _count_past_rows(flow, time)
+        first = _count_past_rows(flow, NEVER if flow.is_backlog and rule.drop else time)
         if flow.submissions:
             is_match = _match_rows(rule, flow)
             past_count += int(is_match[:first].sum())
@@ -154,6 +154,7 @@ def _split_flow(
         rule
         for rule in rules
         if _matches_flow(rule, flow) and (flow.submissions or rule.name is None)
+        if not (flow.is_backlog and rule.drop)
     ]
     values = [PRIORITY_NAMES.index(rule.priority) if rule.priority else _DROPPED for rule in rules]
     if not rules or first == count or (not flow.submissions and values[-1] == flow.priority):

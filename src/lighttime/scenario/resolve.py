@@ -25,8 +25,8 @@ from lighttime.scenario.backlog import (
 )
 from lighttime.scenario.branch_samples import (
     number_loss_links,
-    sample_branch_contacts,
     sample_branch_crashes,
+    sample_contacts,
 )
 from lighttime.scenario.branches import (
     describe_immutable_key,
@@ -34,11 +34,7 @@ from lighttime.scenario.branches import (
     list_immutable_keys,
 )
 from lighttime.scenario.change_types import Branch, ResolvedBranch
-from lighttime.scenario.damage import (
-    apply_fault,
-    remove_reacquisitions,
-    sample_actual_contacts,
-)
+from lighttime.scenario.damage import apply_fault, remove_reacquisitions
 from lighttime.scenario.intervals import (
     clip_to_windows,
     overlay_contacts,
@@ -84,12 +80,7 @@ def resolve_plan(
 def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
     """Return `RunConfig.radio` and `RunConfig.actual`."""
     radio = planned = scenario.plan.contacts
-    if scenario.list_branches():
-        actual = sample_branch_contacts(scenario, seed)
-    else:
-        actual = scenario.actual or sample_actual_contacts(
-            scenario.plan, scenario.error_model, seed
-        )
+    actual = sample_contacts(scenario, seed)
     for fault in scenario.faults:
         actual = apply_fault(actual, fault)
     actual = remove_reacquisitions(actual, scenario.plan, scenario.faults)

@@ -36,6 +36,7 @@ class FilesTable(msgspec.Struct):
     settings: str | None = None
     error_model: str | None = None
     submissions: str | None = None
+    keep_empty_flows: bool = False  # a submission after the plan's end still declares its flow
     backlog: str | None = None
     candidate_passes: str | None = None
     format: str | None = None

@@ -19,7 +19,15 @@ from lighttime.plan.csv_text import escape_formula
 from lighttime.plan.document import UNITS, get_field_schemas, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import stage_output
-from lighttime.plan.model import UNSTATED, ContactTable, Endpoint, Flow, Plan, Policy
+from lighttime.plan.model import (
+    UNSTATED,
+    ContactTable,
+    Endpoint,
+    Flow,
+    Plan,
+    Policy,
+    SubmissionList,
+)
 from lighttime.plan.overrides import WILDCARD
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import list_hop_names
@@ -175,7 +183,10 @@ def _format_submissions(plan: Plan, flows: list[Flow]) -> str:
     writer.writerow(_SUBMISSION_TITLES)
     for flow in flows:
         ends = [format_endpoint_uri(plan.nodes, end) for end in (flow.source, flow.destination)]
-        rows = np.arange(flow.count_submissions(plan.end))
+        if not flow.count_submissions(plan.end):  # a row at the plan's end declares the flow
+            declaration = SubmissionList(np.array([plan.end]), np.array([flow.size]))
+            flow = msgspec.structs.replace(flow, end=NEVER, submissions=declaration)
+        rows = np.arange(max(1, flow.count_submissions(plan.end)))
         for row, deadline in enumerate(flow.get_deadlines(rows).tolist()):
             time, lifetime = format_decimal(flow.get_time(row)), flow.get_lifetime(row)
             is_stated = (lifetime, deadline) != (plan.end + SECOND, NEVER)
@@ -196,10 +207,9 @@ def is_written_flow(plan: Plan, flow: Flow) -> bool:
     return flow.submissions is None or flow.count_submissions(plan.end) > 0
 
 
-def _select_written_settings(scenario: Scenario) -> Settings:
+def _select_written_settings(scenario: Scenario, written_flows: list[Flow]) -> Settings:
     """Return `scenario.settings` for the names of the flows and hops that the files declare."""
     plan, settings = scenario.plan, scenario.settings
-    written_flows = [flow for flow in plan.flows if is_written_flow(plan, flow)]
     class_sizes = Counter(flow.class_name for flow in written_flows if not flow.is_backlog)
     flow_names = {name for flow in written_flows for name in (flow.class_name, flow.name)}
     flows = {
@@ -272,8 +282,13 @@ def _format_branches(scenario: Scenario) -> tuple[list[schema.BranchTable], dict
     return tables, files
 
 
-def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
-    """Return the text of each file of `scenario`, by file name."""
+def format_scenario(
+    scenario: Scenario, header: str = "", *, keeps_streams: bool = False
+) -> dict[str, str]:
+    """Return the text of each file of `scenario`, by file name.
+
+    With `keeps_streams`, they also declare the listed flows without rows, so that no index moves.
+    """
     change_tables, branch_files = _format_branches(scenario)
     branch_table = change_tables.pop() if scenario.branch else None
     names = schema.CCSDS_FILES
@@ -304,7 +319,9 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         "policy": _format_json([_build_policy_table(plan, policy) for policy in plan.policies]),
     }
     files = {getattr(names, key): text for key, text in texts.items()}
-    flows = [flow for flow in plan.flows if is_written_flow(plan, flow)]
+    flows = [flow for flow in plan.flows if keeps_streams or is_written_flow(plan, flow)]
+    if not all(is_written_flow(plan, flow) for flow in flows):
+        names = msgspec.structs.replace(names, keep_empty_flows=True)
     if listed_flows := [flow for flow in flows if flow.submissions and not flow.is_backlog]:
         names = msgspec.structs.replace(names, submissions=schema.SUBMISSIONS_FILE_NAME)
         files[schema.SUBMISSIONS_FILE_NAME] = _format_submissions(plan, listed_flows)
@@ -344,7 +361,7 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         files=names,
         link_types={key: item for key, item in plan.type_properties.items() if key in type_names},
         error_model=scenario.error_model,
-        settings=_select_written_settings(scenario),
+        settings=_select_written_settings(scenario, flows),
         faults=_build_fault_tables(scenario, start),
         plan_updates=updates,
         changes=change_tables,

@@ -27,4 +27,15 @@ def load_scenario_or_run(path: Path | str) -> Scenario:
             f"{path}: the run was paced; its past is replayed without the bundles of clients, "
             "and without unscripted failures"
         )
-    return replace(rebuild_scenario(run_config), warnings=warnings)
+    scenario = rebuild_scenario(run_config)
+    if run_config.contact_inputs is None:
+        warnings.append(
+            f"{path}: the run's release did not record its error model, so every sample has the "
+            "run's own outages; give its scenario to draw others"
+        )
+    elif scenario.actual and not run_config.contact_inputs.actual:
+        warnings.append(
+            f"{path}: this release draws other outages from the run's seed, so those of the run "
+            "serve as `actual_contacts`; its past is replayed with this release's routing"
+        )
+    return replace(scenario, warnings=warnings)

@@ -25,6 +25,9 @@ def _remove_labels(flow: Flow) -> Flow:
     if flow.submissions is None:
         return flow
     rows = structs.replace(flow.submissions, name_bounds=None, name_text=None)
+    if not len(rows.times):
+        rows = structs.replace(rows, lifetimes=None, deadlines=None)
+        flow = structs.replace(flow, start=0, interval=1)
     return structs.replace(flow, end=0, submissions=rows)
 
 
@@ -45,7 +48,7 @@ def write_rehearsal(
     fetch_commands(run_directory)
     run_config = load_current_input(run_directory)
     header = "A rehearsal with its changes, but without the bundles of clients."
-    files = format_scenario(rebuild_scenario(run_config), header)
+    files = format_scenario(rebuild_scenario(run_config), header, keeps_streams=True)
     with tempfile.TemporaryDirectory(prefix="lighttime-") as name:
         write_files(Path(name), files)
         written = build_run_config(load_scenario(name), payload_mode=run_config.payload_mode)
