@@ -49,6 +49,13 @@ class Attempt(msgspec.Struct, frozen=True):
         return any(change.needs_scenario for change in self.changes)
 
 
+class SeedTest(msgspec.Struct, frozen=True):
+    """The missed submissions with each further seed, without and with a remedy."""
+
+    baseline_counts: list[int]
+    remedy_counts: list[int]
+
+
 class RemedyReport(msgspec.Struct, frozen=True):
     baseline: Attempt | None  # None if the time limit came first
     best: Attempt | None  # None if no attempt was better than `baseline`
@@ -58,6 +65,7 @@ class RemedyReport(msgspec.Struct, frozen=True):
     best_settings: Attempt | None = None  # the best without a plan change, if `best` has one
     is_finished: bool = False  # the budget sufficed for the search
     is_minimal: bool = False  # without any one part, either of the best attempts does worse
+    seed_test: SeedTest | None = None  # of `best`, if the run has segment losses
 
 
 def _expand_assignment(settings: Settings, assignment: str) -> Iterator[str]:

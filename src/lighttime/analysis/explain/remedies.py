@@ -11,7 +11,7 @@ from lighttime.analysis.formatting import join_names
 from lighttime.analysis.text_table import TextTable
 from lighttime.plan.units import describe_duration, describe_size, format_count
 from lighttime.scenario.changed_files import REQUEST_NAME
-from lighttime.scenario.changes import Attempt, Change, RemedyReport, expand_assignments
+from lighttime.scenario.changes import Attempt, Change, RemedyReport, SeedTest, expand_assignments
 
 ADVICE_NAME: Final = "advice.toml"
 ADVICE_SCENARIO_NAME: Final = "advice"
@@ -92,6 +92,15 @@ def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> st
     return text
 
 
+def describe_seed_test(test: SeedTest) -> str:
+    before, after = test.baseline_counts, test.remedy_counts
+    text = (
+        f"With {len(after)} further seeds, it misses {format_count(sum(after), 'bundle')} instead "
+        f"of {sum(before):,}, and is on time with {after.count(0)} instead of {before.count(0)}."
+    )
+    return text + " Chance can explain its gain in this run." * (sum(after) >= sum(before) > 0)
+
+
 def _describe_attempts(run: FinishedRun, report: RemedyReport, baseline: Attempt) -> Iterator[str]:
     """Describe the best attempts, and the best single change of each other group."""
 
@@ -108,6 +117,8 @@ def _describe_attempts(run: FinishedRun, report: RemedyReport, baseline: Attempt
             yield describe_attempt("Best without a change to the plan", attempt)
             yield f"Its settings: {_format_set_options(_list_assignments(run, attempt))}"
         yield describe_attempt("Best", best)
+        if report.seed_test:
+            yield describe_seed_test(report.seed_test)
         if options := format_options(run, report):
             subject = "options for lighttime run"
             if best.needs_scenario:

@@ -12,8 +12,9 @@ from lighttime.plan.model import Plan
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.ranking import Comparison, compute_miss_score
 from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
-from lighttime.replay.samples import SampleModel
-from lighttime.scenario.changes import Attempt, Change, RemedyReport, change_settings
+from lighttime.replay.samples import Sample, SampleModel
+from lighttime.scenario.branch_input import list_sample_seeds
+from lighttime.scenario.changes import Attempt, Change, RemedyReport, SeedTest, change_settings
 from lighttime.scenario.intervals import overlay_contacts
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.run_config import RunConfig
@@ -32,6 +33,7 @@ from lighttime.tuner.search.proposals import HopClasses, list_corrections, list_
 _STEPS: Final = (7, 10, -1)  # the factors 2 and 8, and the largest
 _SEARCH_SHARE: Final = 0.5  # of the remaining time, for one stage; the rest is for later steps
 _PASS_STEPS: Final = (4, 8, -1)  # the cube root of the number of passes, its square, and all
+FURTHER_SEED_COUNT: Final = 8
 
 
 class Candidates(NamedTuple):
@@ -163,6 +165,18 @@ class _AdviceSearch:
         return reduce_remedy(best, can_replace)
 
 
+def _test_further_seeds(experiment: Experiment, changes: Combination) -> SeedTest | None:
+    """A change can cure one seed only because it moves transmissions away from their losses."""
+    seeds = list_sample_seeds(experiment.runner.model.scenario, FURTHER_SEED_COUNT)
+    samples = [Sample(seed, is_recorded=True) for seed in seeds]
+    experiment = replace(experiment, samples=samples, results={})
+    with contextlib.suppress(OutOfTimeError):
+        experiment.replay_combinations([(), changes])
+    if not (effect := experiment.compare_combinations((), changes)):
+        return None
+    return SeedTest(*([item.missed_count for item in row] for row in (effect.before, effect.after)))
+
+
 def try_remedies(
     run_config: RunConfig,
     candidates: Candidates,
@@ -206,6 +220,9 @@ def try_remedies(
             search.search_stage(passes)
             reductions.append(search.reduce_best())
         experiment.replay_combinations(item.changes for item in reductions if item.changes)
+        seed_test = None
+        if reductions[-1].changes and experiment.seeks_delivery and run_config.actual.loss.any():
+            seed_test = _test_further_seeds(experiment, reductions[-1].changes)
     attempts = {
         key: _summarize_attempt(run_config.plan, key, item) for key, (item,) in results.items()
     }
@@ -227,4 +244,5 @@ def try_remedies(
         best_settings=best_settings if best and best.needs_scenario else None,
         is_finished=search.is_finished,
         is_minimal=all(item.is_minimal for item in reductions),
+        seed_test=seed_test,
     )
