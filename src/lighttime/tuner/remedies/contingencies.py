@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
-from itertools import cycle
+from itertools import cycle, product
 from typing import Final, Literal
 
 from msgspec import structs
@@ -36,6 +36,7 @@ OUTAGE_DIVISORS: Final = (32, 16, 8, 4, 2)  # of the plan's duration
 CRASH_COUNT: Final = 16  # temporary crashes under which a change must be no worse
 CRASH_DIVISOR: Final = 8
 DOWNTIME_STEP_COUNT: Final = 32  # over the plan, in the search for the shortest fatal crash
+DOWNTIME_START_SHARES: Final = (1 / 3, 2 / 3, 1)  # of the traffic's period, besides time 0
 DOWNTIME_NODE_COUNT: Final = 2  # of the relays, and of the destinations
 _LABEL: Final = "Replaying single losses"
 
@@ -128,6 +129,17 @@ def _schedule_crash(plan: Plan, node: int, traffic_share: float, divisor: int) -
     return Crash(node, *(time // MINUTE * MINUTE for time in times))
 
 
+def _find_traffic_period(plan: Plan) -> tuple[int, int]:
+    """Return the times of the first and the last submission."""
+    times = [
+        max(0, flow.get_time(row))
+        for flow in plan.flows
+        if (count := flow.count_submissions(plan.end))
+        for row in (0, count - 1)
+    ]
+    return min(times, default=0), max(times, default=0)
+
+
 def _list_outages(plan: Plan, outcome: Outcome) -> list[Change]:
     """Return ever longer crashes of the busiest relay, from a quarter of the traffic's period."""
     return [
@@ -204,9 +216,12 @@ class SingleLosses:
         outages = self._create_samples(_list_outages(plan, outcome) if outcome else [])
         return list(filter(None, [outages, self._list_loads()]))
 
-    def find_shortest_fatal_crashes(self, settings: Settings) -> list[Sample]:
-        """Return the shortest crash from time 0 at which `settings` miss, for the busiest nodes.
+    def find_shortest_fatal_crashes(
+        self, settings: Settings, start_shares: Collection[float] = ()
+    ) -> list[Sample]:
+        """Return the shortest crashes at which `settings` miss, by busy node and start.
 
+        They start at time 0, and after each of `start_shares` of the traffic's period.
         Settings that recover more slowly than others differ from them there first.
         """
         plan, outcome = self.runner.model.scenario.plan, self._replay_scenario(settings)
@@ -218,24 +233,34 @@ class SingleLosses:
         nodes = _rank_relays(plan, outcome)[:DOWNTIME_NODE_COUNT]
         nodes += [node for node, _ in sizes.most_common(DOWNTIME_NODE_COUNT)]
 
-        def create_sample(node: int, step: int) -> Sample:
-            crash = Crash(node, 0, plan.end * (step + 1) // DOWNTIME_STEP_COUNT // SECOND * SECOND)
+        first, last = _find_traffic_period(plan)
+        starts = (int(first + share * (last - first)) for share in start_shares)
+        starts_by_node = [
+            *product(nodes, sorted({0, *(time // MINUTE * MINUTE for time in starts)}))
+        ]
+
+        def create_sample(key: tuple[int, int], step: int) -> Sample:
+            crash = Crash(*key, plan.end * (step + 1) // DOWNTIME_STEP_COUNT // SECOND * SECOND)
             return self._create_samples([Change(_describe_crash(plan, crash), crash=crash)])[0]
 
         count = DOWNTIME_STEP_COUNT
-        brackets = {node: Bracket(count, count - 1, count) for node in nodes}
+        brackets = {key: Bracket(count, count - 1, count) for key in starts_by_node}
         while batch := [
-            (node, step) for node in brackets for step in brackets[node].list_next_steps(2)
+            (key, step) for key in brackets for step in brackets[key].list_next_steps(2)
         ]:
             trials = list_trials(settings, [create_sample(*item) for item in batch])
             outcomes = self.runner.run_trials(_LABEL, trials)
-            for (node, step), item in zip(batch, outcomes, strict=True):
-                brackets[node].results[step] = not (item and item.is_on_time)
+            for (key, step), item in zip(batch, outcomes, strict=True):
+                brackets[key].results[step] = not (item and item.is_on_time)
         return [
-            create_sample(node, bracket.upper_step)
-            for node, bracket in brackets.items()
+            create_sample(key, bracket.upper_step)
+            for key, bracket in brackets.items()
             if bracket.upper_step < count
         ]
+
+    def find_reported_crashes(self, settings: Settings) -> list[Sample]:
+        """Later crashes reject no change, because they can favor a storm of early timeouts."""
+        return self.find_shortest_fatal_crashes(settings, DOWNTIME_START_SHARES)
 
     def list_later_trials(self, settings: Settings) -> list[Trial]:
         """Return the trials of `rank_losses`, and the first of each of the increasing stresses."""
