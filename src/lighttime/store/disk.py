@@ -64,6 +64,7 @@ class DiskStore:
         directory: Path,
         *,
         watermark_path: Path | None = None,
+        memory_watermark_path: Path | None = None,
         expect_existing: bool = False,
         replicator: Replicator | None = None,
         witness: Witness | None = None,
@@ -76,6 +77,7 @@ class DiskStore:
         assert (replicator is None and witness is None) or identity is not None
         self._directory = directory
         self._watermark_path = watermark_path
+        self._memory_watermark_path = memory_watermark_path  # outlasts a deletion of the others
         self._expect_existing = expect_existing
         self._replicator = replicator
         self._witness = witness
@@ -164,6 +166,8 @@ class DiskStore:
         if self._watermark_path is None:
             return []
         watermarks = [(self._watermark_path, False)]
+        if self._memory_watermark_path is not None:
+            watermarks.append((self._memory_watermark_path, False))
         # Without another copy of the number, nothing tells a damaged last frame from a torn one.
         if self._replicator is None and self._witness is None:
             watermarks.append((self._directory / WATERMARK_NAME, True))

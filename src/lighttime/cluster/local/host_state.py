@@ -17,6 +17,7 @@ import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.errors import ResultT, retry_on_full_disk
+from lighttime.cluster.local.deleted_stores import save_deleted_frames
 from lighttime.cluster.local.process_lock import ProcessLock, kill_holders, kill_unlinked_holders
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator import context
@@ -344,8 +345,16 @@ class HostState:
         """Return whether all processes must start again, with new shared memory."""
         return self.restart_path.exists() or not self.table_path.exists()
 
+    def save_frames_if_deleted(self, has_lost_file: bool = False) -> None:
+        """The nodes must be dead. A deletion of `directory` may still be in progress."""
+        paths = self.assignment_path, self.input_directory, self.directory / "nodes"
+        with contextlib.suppress(OSError):
+            if has_lost_file or not all(map(Path.exists, paths)):
+                save_deleted_frames(self.directory, self.runtime_directory, self.run_id)
+
     def remove_runtime_directory(self) -> None:
         self.kill_processes()
+        self.save_frames_if_deleted()
         shutil.rmtree(self.runtime_directory, ignore_errors=True)
         if self.stop_path.exists() and all(
             status.phase == context.PHASE_CLOSED for status in self._read_snapshot().values()

@@ -8,6 +8,7 @@ from functools import cache, partial
 from itertools import chain
 from pathlib import Path
 
+from lighttime.cluster.local.deleted_stores import get_memory_watermark_path
 from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.local.mirroring import create_guard, record_mirror_status
 from lighttime.cluster.local.process_lock import hold_file_lock
@@ -286,6 +287,9 @@ class HostServices:
         return DiskStore(
             directory,
             watermark_path=watermark_path,
+            memory_watermark_path=None
+            if layout.hosts
+            else get_memory_watermark_path(self._state.runtime_directory, node),
             expect_existing=layout.has_stores or has_served,
             replicator=replicator,
             witness=self._create_witness(node, has_served),

@@ -26,6 +26,7 @@ import msgspec
 from lighttime.cluster.errors import DiskFullTimeoutError, RunError
 from lighttime.cluster.host import find_latest_pace
 from lighttime.cluster.local.command_log import CommandPublisher, create_runtime_log
+from lighttime.cluster.local.deleted_stores import require_deleted_frames
 from lighttime.cluster.local.host_state import (
     STATUS_ERROR_COUNT,
     STATUS_EXIT_CAUSE,
@@ -154,6 +155,8 @@ class Supervisor:
                 self._table.get_row(status.node)[STATUS_START_COUNT] = status.start_count
             release_path.touch()
         create_runtime_log(state)
+        if not self._layout.hosts:
+            require_deleted_frames(state.directory, state.runtime_directory, state.run_id)
         if self._layout.mirror_hosts:
             state.create_version_directory()
         self._exits = ExitRecorder()
@@ -456,9 +459,11 @@ def _supervise_directory(state: HostState, path: Path, key: bytes | None) -> Non
         state.record_failure(f"the supervisor failed: {error}; see {state.supervisor_log_path}")
         raise
     finally:
+        has_lost_file = not (is_over or state.active_path.exists() or state.stop_path.exists())
         if is_over:
             state.deactivate()
         state.kill_processes()
+        state.save_frames_if_deleted(has_lost_file)
         if not state.has_unsaved_state():
             state.remove_runtime_directory()
 
