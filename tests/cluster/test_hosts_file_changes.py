@@ -181,7 +181,7 @@ def test_resume_starts_the_daemon_of_a_removed_host(ssh_cluster, testbed):
     cluster, testbed.failover_timeout = ssh_cluster, "3 s"
     cluster.start_run("abc")
     cluster.shut_down("a")
-    wait_for_status(cluster.run_directory, "running", lambda status: status.nodes[0].host != "a")
+    wait_for_status(cluster.run_directory, "running", lambda status: status.removed_hosts == ["a"])
     resume_run(cluster)
     assert "a" in cluster.find_daemons()
     wait_until(lambda: len(read_layout(cluster).hosts) == 3, "host a has rejoined")

@@ -40,6 +40,7 @@ def format_status(status: RunStatus, run_directory: Path) -> str:
         lines.append(f"speed {status.speed:g}x after {commands}")
     lines += [f"waiting for {stall_cause}" for stall_cause in status.waiting_for[:MAX_ROW_COUNT]]
     lines += [f"lagging: {mirror}" for mirror in status.lagging_mirrors[:MAX_ROW_COUNT]]
+    lines += [f"removed: host {name}, until its daemon answers" for name in status.removed_hosts]
     dead_nodes = [node for node in status.nodes if node.last_exit_cause]
     lines += [
         f"node {node.name}: {node.restart_count:,} restarts; it last died of {node.last_exit_cause}"

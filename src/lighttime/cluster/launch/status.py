@@ -75,6 +75,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     failure: str
     nodes: list[NodeReport]
     command_count: int = 0
+    removed_hosts: list[str] = []  # by a failover; each rejoins once its daemon answers
 
     def describe_progress(self) -> str:
         times = (describe_duration(time * SECOND) for time in (self.plan_time_s, self.plan_end_s))
@@ -296,6 +297,7 @@ def build_run_status(
         delivered_bytes=sum(node.delivered_bytes for node in nodes),
         has_launcher=has_launcher,
         waiting_for=stall_causes,
+        removed_hosts=[] if manifest.closed_nodes else [host.name for host in layout.lost_hosts],
         lagging_mirrors=_describe_lagging_mirrors(layout, statuses),
         failure=manifest.failure or next((s.failure for s in statuses if s.failure), ""),
         nodes=[
