@@ -97,12 +97,12 @@ def test_creation_of_a_run_writes_nothing_into_a_replaced_directory(tmp_path, mo
     directory, operation, expected = tmp_path / "run", getattr(provisioning, name), {}
     run_config = build_run_config(SCENARIO, payload_mode="virtual")
 
-    def run_after_replacement(*arguments):
+    def run_after_replacement(*arguments, **options):
         monkeypatch.setattr(provisioning, name, operation)
         directory.rename(tmp_path / "previous")
         Launcher(directory).start_run(run_config, in_process=True)
         expected.update(read_tree(directory))
-        return operation(*arguments)
+        return operation(*arguments, **options)
 
     monkeypatch.setattr(provisioning, name, run_after_replacement)
     other_config = build_run_config(SCENARIO, payload_mode="real")

@@ -3,10 +3,12 @@
 import hashlib
 import os
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
-from typing import Any, Final
+from typing import Any, BinaryIO, Final
 
 import msgspec
 import numpy as np
@@ -160,10 +162,23 @@ def _compute_checksum(path: Path) -> str:
         return hashlib.file_digest(file, xxh3_128).hexdigest()
 
 
-def save_run_config(run_config: RunConfig, directory: Path, base: RunConfig | None = None) -> None:
+@contextmanager
+def _create_file(path: Path, sync: bool) -> Iterator[BinaryIO]:
+    """Only a descriptor that was open during the writes is certain to get their errors."""
+    with path.open("wb") as file:
+        yield file
+        if sync:
+            file.flush()
+            os.fsync(file.fileno())
+
+
+def save_run_config(
+    run_config: RunConfig, directory: Path, base: RunConfig | None = None, *, sync: bool = False
+) -> None:
     """Write `run_config` as regular files directly in `directory`. The manifest is written last.
 
     Arrays that equal a column of `base` are omitted, so `load_run_config` needs the same `base`.
+    With `sync`, the files' content is durable; the caller syncs `directory`.
     """
     directory.mkdir(parents=True, exist_ok=True)
     base_columns = _list_columns(base) if base else {}
@@ -190,13 +205,14 @@ def save_run_config(run_config: RunConfig, directory: Path, base: RunConfig | No
     checksums = {_MANIFEST_NAME: xxh3_128(encoded).hexdigest()}
     for name, array in arrays.items():
         path = directory / f"{name}.npy"
-        with path.open("wb") as file:
+        with _create_file(path, sync) as file:
             # Given a real file, NumPy reports a partial write without its `errno`, such as ENOSPC.
             np.save(SimpleNamespace(write=file.write), array, allow_pickle=False)
         checksums[path.name] = _compute_checksum(path)
-    (directory / CHECKSUMS_NAME).write_bytes(msgspec.json.encode(checksums))
+    with _create_file(directory / CHECKSUMS_NAME, sync) as file:
+        file.write(msgspec.json.encode(checksums))
     # Clients read the manifest as soon as it exists.
-    with replace_file(directory / _MANIFEST_NAME, sync=False) as temporary_path:
+    with replace_file(directory / _MANIFEST_NAME, sync=sync) as temporary_path:
         temporary_path.write_bytes(encoded)
 
 

@@ -3,10 +3,11 @@
 import os
 from pathlib import Path
 
-from lighttime.plan.file_system import sync_tree
+from lighttime.plan.file_system import sync_path
 from lighttime.store import layout
 from lighttime.store.layout import ARCHIVE_NAME, CURRENT_NAME, LOG_NAMES, PAYLOAD_NAME, FileRange
 from lighttime.store.log_format import SALT_SIZE, Frame, SegmentHeader, encode_segment
+from lighttime.store.unsynced_files import sync_tracked_file
 
 
 def roll_back_files(directory: Path, archive_size: int, records: bytes) -> None:
@@ -27,4 +28,7 @@ def roll_back_files(directory: Path, archive_size: int, records: bytes) -> None:
         FileRange(name, 0, memoryview(log)) for name, log in zip(LOG_NAMES, logs, strict=True)
     ]
     layout.stage_ranges(current, [*ranges, FileRange(PAYLOAD_NAME)])
-    sync_tree(current)
+    for path in current.iterdir():
+        sync_tracked_file(path)
+    for path in (current, directory):
+        sync_path(path)

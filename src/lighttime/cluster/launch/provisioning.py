@@ -235,7 +235,7 @@ def lock_run_directory(resources: contextlib.ExitStack, run_directory: Path) -> 
 
 
 def write_run_files(run_directory: Path, run_config: RunConfig, manifest: Manifest) -> None:
-    save_run_config(run_config, run_directory / "input")
+    save_run_config(run_config, run_directory / "input", sync=True)
     sync_tree(run_directory / "input")
     if not manifest.is_rebuilt:
         layout = identify_epoch(run_directory, manifest.layout)

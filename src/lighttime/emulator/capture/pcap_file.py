@@ -11,6 +11,7 @@ from typing import Final
 from lighttime.plan.constants import SECOND
 from lighttime.plan.file_system import sync_path
 from lighttime.store.file_io import create_entry, sync_file, write_range
+from lighttime.store.unsynced_files import sync_tracked_file, track_file
 
 LTP_PORT: Final = 1113
 MAX_CAPTURE_SOURCE_SIZE: Final = 230  # bytes of the source's name, which starts a file's name
@@ -50,20 +51,28 @@ def _measure_complete_records(path: Path) -> int:
 
 def sync_capture(path: Path) -> None:
     """Make the file at `path` durable, with the entries of itself and its directory."""
-    for item in path, path.parent, path.parent.parent:
+    sync_tracked_file(path)
+    for item in path.parent, path.parent.parent:
         sync_path(item)
 
 
 class CaptureFile:
     """Appends to `path`. It keeps no descriptor or buffer, so it survives a scripted crash.
 
-    With `is_synced`, each append is durable when it returns.
+    With `is_synced`, each append is durable when it returns. With `is_synced_later`, the process
+    keeps a descriptor for `sync_capture`.
     """
 
     def __init__(
-        self, path: Path, source: int, destination: int, *, is_synced: bool = False
+        self,
+        path: Path,
+        source: int,
+        destination: int,
+        *,
+        is_synced: bool = False,
+        is_synced_later: bool = False,
     ) -> None:
-        self._path, self._is_synced = path, is_synced
+        self._path, self._is_synced, self._is_synced_later = path, is_synced, is_synced_later
         self._addresses = b"".join(
             (FIRST_NODE_ADDRESS + node).packed for node in (source, destination)
         )
@@ -95,6 +104,8 @@ class CaptureFile:
     def _append_bytes(self, data: bytes | bytearray) -> None:
         """On a full disk, wait for free space."""
         with self._path.open("r+b", buffering=0) as file:
+            if self._is_synced_later:
+                track_file(self._path, file.fileno())
             write_range(file.fileno(), file.seek(0, os.SEEK_END), data)
             if self._is_synced:
                 sync_file(file.fileno())

@@ -64,10 +64,12 @@ class NodeCapture:
         capture: Capture,
         directory: Path,
         get_node: Callable[[], EmulatedNode],
+        is_node_process: bool,
     ) -> None:
         self._plan = run_config.plan
         self._generates_payloads = run_config.payload_mode == "real"
         self._is_paced = run_config.speed is not None  # committed bursts are not repeated
+        self._is_synced_later = is_node_process and not self._is_paced  # by `sync_captures`
         self._capture = capture
         self._directory = directory
         self._get_node = get_node
@@ -84,7 +86,13 @@ class NodeCapture:
         peer = int(plan.link_destination[link])
         if link not in self._files:
             path = self._directory / get_capture_name(plan, link)
-            self._files[link] = CaptureFile(path, self._index, peer, is_synced=self._is_paced)
+            self._files[link] = CaptureFile(
+                path,
+                self._index,
+                peer,
+                is_synced=self._is_paced,
+                is_synced_later=self._is_synced_later,
+            )
         block = burst.transmission.tail.block
         data = b"" if block is None else self._encode_block(burst.transmission.session, block)
         segments = encode_burst(
@@ -124,11 +132,15 @@ class NodeCapture:
 
 
 def capture_node(
-    get_node: Callable[[], EmulatedNode], run_config: RunConfig, directory: Path
+    get_node: Callable[[], EmulatedNode],
+    run_config: RunConfig,
+    directory: Path,
+    *,
+    is_node_process: bool = True,
 ) -> None:
     """Write the links of `replay.capture`, if any, that start at one node to `directory`."""
     if run_config.capture is not None and list_captured_links(run_config, get_node().index):
-        observer = NodeCapture(run_config, run_config.capture, directory, get_node)
+        observer = NodeCapture(run_config, run_config.capture, directory, get_node, is_node_process)
         get_node().burst_observer = observer.record_burst
 
 
@@ -138,4 +150,4 @@ def capture_simulation(simulation: LocalDriver, run_config: RunConfig, directory
 
     for position, node in enumerate(simulation.nodes):
         delete_captures(run_config, node.index, directory)
-        capture_node(partial(get_node, position), run_config, directory)
+        capture_node(partial(get_node, position), run_config, directory, is_node_process=False)
