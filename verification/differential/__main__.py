@@ -4,7 +4,8 @@ python -m verification.differential [--first-seed 0] [--count 2000] [--jobs 4]
     [--program OTHER/bin/lighttime] [--write DIRECTORY]
 
 It lists the plans on which the default loses over 1% of the bytes that another configuration
-delivers, and then exits with 1. `--write` only writes the plans, for `lighttime run`.
+delivers, each with the change that removes the loss, and then exits with 1.
+ `--write` only writes the plans, for `lighttime run`.
 """
 
 import argparse
@@ -14,8 +15,13 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from verification.differential.comparison import compare_seed
+from verification.differential.comparison import Comparison, compare_seed, trace_loss
 from verification.differential.plans import RandomPlan
+
+
+def trace_seed(seed: int, program: Path | None) -> tuple[Comparison, str]:
+    comparison = compare_seed(seed, program)
+    return comparison, trace_loss(seed, comparison) if comparison.list_better() else ""
 
 
 def main() -> bool:
@@ -33,13 +39,14 @@ def main() -> bool:
         return False
     counts: Counter[str] = Counter()
     with ProcessPoolExecutor(options.jobs) as pool:
-        results = pool.map(partial(compare_seed, program=options.program), seeds)
-        for seed, result in zip(seeds, results, strict=True):
+        results = pool.map(partial(trace_seed, program=options.program), seeds)
+        for seed, (result, trace) in zip(seeds, results, strict=True):
             counts["with every byte"] += result.delivered_size == result.offered_size
-            counts.update(f"lose to {name}" for name in result.list_better())
+            counts.update(f"lose to {key.format_name()}" for key in result.list_better())
+            counts.update([f"traced to {trace}"] if trace else [])
             if problems := result.list_problems():
                 counts["failed"] += 1
-                print(f"seed {seed}: {'; '.join(problems)}", flush=True)
+                print(f"seed {seed}: {'; '.join(problems)}. Trace: {trace}", flush=True)
     print(f"{len(seeds)} plans:", ", ".join(f"{count} {name}" for name, count in counts.items()))
     return counts["failed"] > 0
 

@@ -15,8 +15,9 @@ import numpy as np
 
 from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER, UNLIMITED
 from lighttime.plan.flow_table import get_flow_table
-from lighttime.plan.model import IntArray, Plan
+from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.protocol.forwarding.deadlines import ENDANGERED_EXPIRIES_TABLE
+from lighttime.protocol.routing.graph import MAX_VOLUME
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key
 from lighttime.protocol.routing.window import GraphWindow
@@ -24,7 +25,9 @@ from lighttime.solvers.resources import AIRTIME_FACTOR
 
 _SAMPLE_COUNT: Final = 1000  # for the bytes, and as many for the submissions
 _STORAGE_INTERVAL_COUNT: Final = 4096
-_MAX_SEARCHES_PER_SAMPLE: Final = 16  # on average; later samples count as lost
+# Once the searches exceed the sum of these, the remaining samples count as lost.
+_MAX_SEARCHES_PER_SAMPLE: Final = 16
+_MAX_SEARCHES_PER_WINDOW: Final = 4
 # The routes through this many neighbors are searched for this many samples of a flow.
 _MAX_NEIGHBOR_COUNT: Final = 4
 _ALTERNATIVE_SAMPLE_COUNT: Final = 8
@@ -47,12 +50,16 @@ class _Sample(NamedTuple):
     hops: tuple[_Hop, ...] = ()  # that they have taken
 
 
+def _measure_flow(plan: Plan, flow: Flow) -> int:
+    return flow.count_bytes(plan.end) + BUNDLE_HEADER_SIZE * flow.count_submissions(plan.end)
+
+
 def _list_samples(plan: Plan, stream: int, max_count: int, max_size: int) -> list[_Sample]:
     """Return runs of the flow's submissions, in parts of at most `max_size` bytes."""
     flow = plan.flows[stream]
     count = flow.count_submissions(plan.end)
-    count_by_size = flow.count_bytes(plan.end) // max_size
-    bounds = np.linspace(0, count, min(count, max_count + count_by_size) + 1).astype(np.int64)
+    run_count = min(count, max_count + _measure_flow(plan, flow) // max_size)
+    bounds = np.arange(run_count + 1) * count // run_count
     sizes = np.diff(flow.sum_sizes(bounds) + BUNDLE_HEADER_SIZE * bounds)
     part_counts = -(-sizes // max_size)
     last = bounds[1:] - 1
@@ -97,11 +104,9 @@ class _Forwarding:
         self._airtimes: dict[int, _Airtime] = {}  # by window
         self._depleted: dict[int, dict[int, int]] = defaultdict(dict)  # `ready_times` by sender
         self._interval = plan.end // _STORAGE_INTERVAL_COUNT + 1
-        self._free_sizes = {
-            index: np.full(_STORAGE_INTERVAL_COUNT + 1, int(node.bundle_capacity / AIRTIME_FACTOR))
-            for index, node in enumerate(plan.nodes)
-            if node.bundle_capacity < UNLIMITED
-        }
+        self._stored_sizes: dict[int, IntArray] = defaultdict(  # by relay and interval
+            lambda: np.zeros(_STORAGE_INTERVAL_COUNT + 1, np.int64)
+        )
         self._pending: list[_Sample] = []  # a heap
         self.flow_hops: dict[int, set[_Hop]] = defaultdict(set)  # by stream
         self.busy_hops: set[_Hop] = set()
@@ -110,7 +115,8 @@ class _Forwarding:
     def forward_samples(self, samples: list[_Sample]) -> None:
         self._pending = samples
         heapify(samples)
-        search_count = _MAX_SEARCHES_PER_SAMPLE * len(samples) + self._search.windows.shape[1]
+        search_count = _MAX_SEARCHES_PER_SAMPLE * len(samples)
+        search_count += _MAX_SEARCHES_PER_WINDOW * self._search.windows.shape[1]
         while samples:
             sample: _Sample | None = heappop(samples)
             excluded: dict[int, int] = {}
@@ -161,7 +167,7 @@ class _Forwarding:
             hop, ready_time = (sample.node, window.receiver), max(sample.time, window.start)
             start, size = max(ready_time, excluded.get(route[position], 0)), sample.size
             retry_time = NEVER
-            if limits and window.receiver in self._free_sizes:
+            if limits and self._has_limited_storage(window.receiver):
                 departure = max(start, airtimes[position + 1].window.start)
                 size, retry_time = self._fit_storage(window.receiver, start, departure, size)
             size, time = airtime.book_bytes(start, limit, size)
@@ -189,16 +195,21 @@ class _Forwarding:
     def _fit_storage(self, relay: int, start: int, end: int, size: int) -> tuple[int, int]:
         """Return the part of `size` that `relay` can store in `start:end`, and when to retry."""
         first = start // self._interval
-        free_sizes = self._free_sizes[relay][first : end // self._interval + 1]
+        capacity = int(self._plan.nodes[relay].bundle_capacity / AIRTIME_FACTOR)
+        free_sizes = capacity - self._stored_sizes[relay][first : end // self._interval + 1]
         if (free_size := int(free_sizes.min(initial=size))) == size:
             return size, NEVER
         last = first + np.flatnonzero(free_sizes == free_size).item(-1)
         return max(0, free_size), (last + 1) * self._interval
 
     def _store_sample(self, sample: _Sample, end: int) -> None:
-        if sample.node in self._free_sizes:
+        if end >= sample.time and self._has_limited_storage(sample.node):
             intervals = slice(sample.time // self._interval, end // self._interval + 1)
-            self._free_sizes[sample.node][intervals] -= sample.size
+            self._stored_sizes[sample.node][intervals] += sample.size
+
+    def _has_limited_storage(self, index: int) -> bool:
+        node = self._plan.nodes[index]
+        return node.transit and node.bundle_capacity < UNLIMITED
 
     def add_alternative_hops(self, sample: _Sample) -> None:
         """Add the timely routes through other neighbors, which its source may prefer."""
@@ -225,6 +236,26 @@ class _Forwarding:
             self.endangered.append(sample._replace(hops=hops))
 
 
+class _Period(NamedTuple):
+    first_creation: int
+    first_expiry: int
+    last_expiry: int
+
+
+def _summarize_periods(forwarding: _Forwarding) -> dict[tuple[int, _Hop], _Period]:
+    """Return the lifetimes of the endangered samples by priority and busy hop."""
+    periods: dict[tuple[int, _Hop], _Period] = defaultdict(lambda: _Period(NEVER, NEVER, 0))
+    for sample in forwarding.endangered:
+        for hop in forwarding.busy_hops.intersection(sample.hops):
+            period = periods[-sample.negated_priority, hop]
+            periods[-sample.negated_priority, hop] = _Period(
+                min(period.first_creation, sample.created),
+                min(period.first_expiry, sample.expiry),
+                max(period.last_expiry, sample.expiry),
+            )
+    return periods
+
+
 def find_endangered_expiries(
     plan: Plan, search: RouteSearch, hop_costs: list[int]
 ) -> dict[str, IntArray]:
@@ -237,31 +268,32 @@ def find_endangered_expiries(
         return {}
     min_priority = min(plan.flows[stream].priority for stream in streams)
     sizes = {
-        stream: flow.count_bytes(plan.end)
+        stream: size
         for stream, flow in enumerate(plan.flows)
-        if flow.priority >= min_priority and flow.source.node != flow.destination.node
+        if flow.priority >= min_priority
+        and flow.source.node != flow.destination.node
+        and (size := _measure_flow(plan, flow))
     }
-    max_count = max(1, _SAMPLE_COUNT // max(1, len(sizes)))
+    if not 0 < sum(sizes.values()) <= MAX_VOLUME:
+        return {}
+    max_count = max(1, _SAMPLE_COUNT // len(sizes))
     max_size = sum(sizes.values()) // _SAMPLE_COUNT + BUNDLE_HEADER_SIZE
     forwarding = _Forwarding(plan, search, hop_costs)
     samples = {stream: _list_samples(plan, stream, max_count, max_size) for stream in sizes}
     forwarding.forward_samples([*chain(*samples.values())])
     if not forwarding.endangered:
         return {}
-    # By priority and hop: the first creation, the first expiry and the negated last expiry.
-    times: dict[tuple[int, _Hop], IntArray] = defaultdict(lambda: np.array([NEVER, NEVER, 0]))
-    for sample in forwarding.endangered:
-        for hop in forwarding.busy_hops.intersection(sample.hops):
-            key = -sample.negated_priority, hop
-            times[key] = np.minimum(times[key], [sample.created, sample.expiry, -sample.expiry])
+    periods = _summarize_periods(forwarding)
     table = np.repeat([[NEVER], [0]], len(plan.flows), axis=1)
     for stream in streams & samples.keys():
         for sample in samples[stream][:: len(samples[stream]) // _ALTERNATIVE_SAMPLE_COUNT + 1]:
             forwarding.add_alternative_hops(sample)
-        if hops := forwarding.flow_hops[stream]:
-            priority = plan.flows[stream].priority
-            created, expiry, negated_end = np.min([times[priority, hop] for hop in hops], axis=0)
-            # On a single path, a bundle precedes those that expire later in any case.
-            has_one_path = len(dict(hops)) == len(hops)
-            table[:, stream] = expiry if has_one_path else created, -negated_end
+        flow, hops = plan.flows[stream], forwarding.flow_hops[stream]
+        # On a single path, a bundle precedes those that expire later in any case.
+        has_one_path = len(dict(hops)) == len(hops)
+        for hop in hops:
+            period = periods[flow.priority, hop]
+            first = period.first_expiry if has_one_path else period.first_creation
+            table[0, stream] = min(table[0, stream], first)
+            table[1, stream] = max(table[1, stream], period.last_expiry)
     return {ENDANGERED_EXPIRIES_TABLE: table} if table[1].any() else {}

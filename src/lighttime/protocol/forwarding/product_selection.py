@@ -6,7 +6,7 @@ from heapq import heappop, heappush
 from typing import Final
 
 from lighttime.ledger.schema import STATE_NO_ROUTE
-from lighttime.plan.constants import BULK, EXPEDITED, NEVER, NORMAL, SECOND
+from lighttime.plan.constants import BULK, NEVER, NORMAL, SECOND
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
 
@@ -67,8 +67,17 @@ def _list_products(ranges: list[BundleRange], plan_end: int) -> list[_Product]:
     return sorted(products, key=_get_expiry)
 
 
-def _select_excess(products: list[_Product], volumes: list[int], load: int) -> set[_Product]:
-    """Return the `products` of one priority that exceed their `volumes` behind `load` bytes.
+def _exceeds_bound(products: list[_Product]) -> bool:
+    load = 0
+    for product in products:
+        load += product.size
+        if load > product.max_volume:
+            return True
+    return False
+
+
+def _select_excess(products: list[_Product], volumes: list[int]) -> set[_Product]:
+    """Return the `products` of one priority that exceed their `volumes`.
 
     As in the Moore-Hodgson algorithm, products are added by expiry. If one does not fit, either it
     is removed, or earlier ones are: first those with the largest share of their bytes at this
@@ -81,6 +90,7 @@ def _select_excess(products: list[_Product], volumes: list[int], load: int) -> s
         limits[index - 1] = min(limits[index], volumes[index]) - products[index].size
     excess: set[_Product] = set()
     heap: list[tuple[float, int]] = []
+    load = 0
     for index, product in enumerate(products):
         if not product.total_length:
             load = max(load, min(volumes[index], load + product.size))
@@ -109,9 +119,9 @@ def _select_excess(products: list[_Product], volumes: list[int], load: int) -> s
 
 
 def _confirm_excess(
-    products: list[_Product], volumes: list[int], excess: set[_Product], load: int
-) -> tuple[list[_Product], int]:
-    """Return those of `excess` whose airtime the other `products` need, and the new load.
+    products: list[_Product], volumes: list[int], excess: set[_Product]
+) -> list[_Product]:
+    """Return those of `excess` whose airtime the other `products` need.
 
     `volumes` have margins, which only choose among competing products. One that fits its upper
     bound is sent if all others still fit their `volumes`.
@@ -123,12 +133,13 @@ def _confirm_excess(
         if products[index] not in excess:
             limits[index - 1] = min(limits[index], volumes[index]) - products[index].size
     confirmed: list[_Product] = []
+    load = 0
     for index, product in enumerate(products):
         if product in excess and load + product.size > min(product.max_volume, limits[index]):
             confirmed.append(product)
         else:
             load = max(load, min(product.max_volume, load + product.size))
-    return confirmed, load
+    return confirmed
 
 
 class ProductSelection:
@@ -146,7 +157,8 @@ class ProductSelection:
     def list_excess(self, now: int, queued: list[BundleRange], plan_end: int) -> list[BundleRange]:
         """Return the ranges to hold among `queued` and `held`, and set `time`.
 
-        A priority has none unless the bound proves that its and higher bytes cannot leave in time.
+        A priority has none unless the bound proves that its own bytes cannot leave in time. Higher
+        priorities may take other windows, so the selection is only repeated as they leave.
         """
         capacity = self._capacity
         products = _list_products(self.held.list_ranges() + queued, plan_end)
@@ -161,22 +173,17 @@ class ProductSelection:
         step = size // _SELECTIONS_PER_BACKLOG
         self._min_time = max(now + SECOND, min(end, capacity.find_send_time(step)))
         timely: list[_Product] = []
-        # The load of each priority includes the higher ones, but a lower one never displaces it.
-        bulk_load, normal_load = 0, 0
-        overloaded: set[int] = set()
         for product in products:
-            volume = product.max_volume = capacity.measure_volume(product.expiry)
-            if volume and product.expiry <= capacity.horizon:
+            product.max_volume = capacity.measure_volume(product.expiry)
+            if product.max_volume and product.expiry <= capacity.horizon:
                 timely.append(product)
-                bulk_load += product.size
-                if product.priority != BULK:
-                    normal_load += product.size
-                if bulk_load > volume:
-                    overloaded.add(BULK)
-                if normal_load > volume:
-                    overloaded.add(NORMAL)
-        ranges = self._list_excess_ranges(timely, overloaded) if overloaded else []
-        self.time = self._min_time if ranges else NEVER
+        self.time = self._min_time if _exceeds_bound(timely) else NEVER
+        ranges: list[BundleRange] = []
+        for priority in (NORMAL, BULK):
+            for product in self._list_held([item for item in timely if item.priority == priority]):
+                for other in product.ranges:
+                    holding, end = other.holding, product.sequence + 1
+                    ranges += [other] if holding.is_series else holding.select_ranges(end - 1, end)
         return ranges
 
     def _stays_held(self, product: _Product) -> bool:
@@ -184,24 +191,12 @@ class ProductSelection:
         is_held = any(item.owner is self.held for item in product.ranges)
         return is_held and product.size > product.max_volume
 
-    def _list_excess_ranges(
-        self, products: list[_Product], overloaded: set[int]
-    ) -> list[BundleRange]:
-        load = sum([product.size for product in products if product.priority == EXPEDITED])
-        ranges: list[BundleRange] = []
-        for priority in (NORMAL, BULK):
-            candidates = [product for product in products if product.priority == priority]
-            if priority not in overloaded:
-                load += sum([product.size for product in candidates])
-                continue
-            capacity = self._capacity
-            volumes = [capacity.measure_volume(item.expiry, item.length) for item in candidates]
-            estimated = _select_excess(candidates, volumes, load)
-            excess, load = _confirm_excess(candidates, volumes, estimated, load)
-            if len(excess) == len(candidates):  # no other product needs the airtime
-                excess = [item for item in excess if self._stays_held(item)]
-            for product in excess:
-                for other in product.ranges:
-                    holding, end = other.holding, product.sequence + 1
-                    ranges += [other] if holding.is_series else holding.select_ranges(end - 1, end)
-        return ranges
+    def _list_held(self, products: list[_Product]) -> list[_Product]:
+        """Return the `products` of one priority to hold."""
+        if not _exceeds_bound(products):
+            return []
+        volumes = [self._capacity.measure_volume(item.expiry, item.length) for item in products]
+        excess = _confirm_excess(products, volumes, _select_excess(products, volumes))
+        if len(excess) == len(products):  # no other product needs the airtime
+            return [item for item in excess if self._stays_held(item)]
+        return excess

@@ -1,11 +1,12 @@
 """How often data is sent where no report can ask for a repair in time."""
 
+import math
 from typing import Final
 
 from lighttime.protocol.ltp.parameters import MAX_REPETITIONS, scale_loss
 
-# Another copy pays for its airtime while more segments than this are expected to be missing.
-_MAX_MISSING_COUNT: Final = 0.5
+# With more missing segments expected, under half of the units arrive, so a second copy pays.
+_MAX_MISSING_COUNT: Final = math.log(2)
 
 
 def count_copies(size: int, segment_size: int, loss: float) -> int:

@@ -1,0 +1,30 @@
+"""The default delivers what the configurations without each optimization deliver."""
+
+import pytest
+
+from verification.differential.comparison import (
+    DEADLINES,
+    Comparison,
+    Configuration,
+    compare_seed,
+    trace_loss,
+)
+
+OPEN_BUG = pytest.mark.xfail(strict=True, reason="journal/bugs/open-heuristics-lose-some-plans.md")
+
+
+@pytest.mark.parametrize("seed", [*range(24, 28), pytest.param(28, marks=OPEN_BUG), *range(29, 32)])
+def test_default_loses_no_bytes_of_a_random_plan(seed):
+    assert compare_seed(seed).list_problems() == []
+
+
+@pytest.mark.parametrize("seed", [348, 456], ids=["partial reservations", "last copies"])
+def test_deadlines_lose_no_bytes(seed):
+    assert compare_seed(seed).list_problems() == []
+
+
+def test_loss_that_no_variant_repeats_is_traced_to_chance():
+    """The plan delivers every byte in each configuration, so only the stated sizes differ."""
+    comparison = Comparison(100, 90, {Configuration((DEADLINES,)): 100}, [])
+    assert comparison.list_problems() == ["90.0% against 100.0% (no deadlines)"]
+    assert trace_loss(6, comparison) == "chance"
