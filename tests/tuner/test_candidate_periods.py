@@ -59,6 +59,19 @@ def test_request_that_an_earlier_one_divides_has_two_parts():
     ]
 
 
+def test_longest_candidate_keeps_both_directions():
+    inventory = PassInventory(build_scenario(files={"time_reference": "dss"}), 0)
+    rows = make_rows("orbiter", "dss", 7, 17) + make_rows("other", "dss", 8, 9)
+    assert [len(track.contacts) for track in read_candidates(rows, inventory)[0]] == [2, 2]
+
+
+def test_part_does_not_overlap_a_planned_pass_with_another_delay():
+    scenario = build_scenario(files={"time_reference": "dss"})
+    rows = make_rows("orbiter", "dss", 18, 23, delay="598 s")
+    periods = [item[1:] for item in describe_candidates(scenario, rows) if "<->" in item[0]]
+    assert periods == [("18 h", "19 h 59 min 58 s"), ("21 h", "23 h")]
+
+
 def test_cancelled_time_is_no_candidate_and_frees_the_antenna_after_it():
     cancel = [{"link": "dss<->*", "end": "12 h"}]
     scenario = lighttime.apply_changes(build_scenario(), "2 h", cancel=cancel)

@@ -45,20 +45,31 @@ def test_no_option_ranks_above_one_with_a_lower_mean_cost():
         assert [*ranks] == costs.mean(axis=1).argsort().tolist()
 
 
-def test_output_explains_the_rank_of_a_risky_option(tmp_path):
+def compare_risky_option(directory, seed):
+    """`drop-one` always costs 0.12, and `one-pass` costs 6 with a chance of 15%."""
     contacts = [
         row for hour in (1, 2, 3, 4) for row in make_rows("orbiter", "moc", hour, hour + 0.5)
     ]
     products = [make_product(f"p{index}", 0.5, "10 kB") | {"flow": "a"} for index in range(50)]
     scenario = lighttime.build_scenario(
-        contacts, submissions=products, error_model={"lost": 0.15}, seed=20, end="6 h"
+        contacts, submissions=products, error_model={"lost": 0.15}, seed=seed, end="6 h"
     )
     options = [
         {"name": "keep"},
         {"name": "drop-one", "products": [{"name": "p0", "drop": True}]},
         {"name": "one-pass", "cancel": [{"link": "orbiter<->moc", "start": "100 min"}]},
     ]
-    summary = compare_inline(scenario, options, tmp_path, at=None, seed_count=12).summary
+    return compare_inline(scenario, options, directory, at=None, seed_count=12).summary
+
+
+@pytest.mark.xfail(strict=True, reason="no rule can weigh a loss that no sample has")
+def test_rank_follows_the_true_mean_if_no_sample_has_the_loss(tmp_path):
+    ranks = {item.name: item.rank for item in compare_risky_option(tmp_path, 0).options}
+    assert ranks["one-pass"] >= ranks["drop-one"]
+
+
+def test_output_explains_the_rank_of_a_risky_option(tmp_path):
+    summary = compare_risky_option(tmp_path, 20)
     ranks = [(item.name, item.rank, item.ranks_below) for item in summary.options]
     assert ranks == [("keep", 1, None), ("drop-one", 2, "keep"), ("one-pass", 2, None)]
     assert "one-pass has a mean cost of " in describe_verdict(summary)

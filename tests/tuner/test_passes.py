@@ -118,9 +118,22 @@ def test_spare_pass_is_kept_if_other_samples_need_it(tmp_path):
     assert "01:00" not in [start for _, start, _ in list_periods(result.release)]
 
 
-def test_spare_pass_is_kept_for_a_loss_that_no_sample_has(tmp_path):
+RARE_OUTAGE = {"link": "rover<->*", "mean_interval": "100 d", "duration": "1 h"}
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        {"lost": 1e-3},
+        pytest.param(
+            {"outages": [RARE_OUTAGE]},
+            marks=pytest.mark.xfail(strict=True, reason="only samples test outages"),
+        ),
+    ],
+)
+def test_spare_pass_is_kept_for_a_loss_that_no_sample_has(tmp_path, model):
     """Two of the passes at 02:00, 03:00 and 04:00 are needed, and either may be lost."""
-    scenario = build_rover_scenario(error_model={"lost": 1e-3})
+    scenario = build_rover_scenario(error_model=model)
     added = [row for hour in "457" for row in make_pass("dss43", f"0{hour}:00", f"0{hour}:30")]
     changed = lighttime.apply_changes(scenario, add_contacts=added)
     result = plan_inline(dataclasses.replace(changed, branch=None), tmp_path, at="90 min")

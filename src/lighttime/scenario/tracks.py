@@ -1,6 +1,7 @@
 """Groups the passes between two nodes into tracks, which share a signal path and fail together."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.scenario.link_roles import find_permanent_rows
@@ -25,14 +26,15 @@ def _list_opposite_links(plan: Plan) -> IntArray:
     return np.where(indexes < last, order[indexes % len(order)], -1)
 
 
-def _match_opposite_passes(plan: Plan, passes: ContactTable, rows: IntArray) -> IntArray:
+def _match_opposite_passes(
+    plan: Plan, passes: ContactTable, rows: IntArray, is_scheduled: NDArray[np.bool_]
+) -> IntArray:
     """Return the opposite pass that best covers the period of each of `rows`, or the row itself.
 
     A schedule aligns the two directions in transmit time, or at either of the two nodes.
     """
     matches, best_scores = rows.copy(), np.zeros(len(rows))
     opposite_links = _list_opposite_links(plan)[:, passes.link[rows]]
-    is_scheduled = ~find_permanent_rows(plan, passes)
     for sign in (0, 1, -1):
         start, end = (
             column[rows] + sign * passes.delay[rows] for column in (passes.start, passes.end)
@@ -47,11 +49,12 @@ def _match_opposite_passes(plan: Plan, passes: ContactTable, rows: IntArray) -> 
     return matches
 
 
-def find_tracks(plan: Plan, passes: ContactTable) -> IntArray:
+def find_tracks(plan: Plan, passes: ContactTable, *, has_only_passes: bool = False) -> IntArray:
     """Return, for each of `passes`, the row of the longest pass of its track.
 
     Passes between two nodes that start together form a track. If they all have one direction,
-    they join the track of a longer opposite pass that covers most of their period.
+    they join the track of a longer opposite pass that covers most of their period. With
+    `has_only_passes`, no row is a permanent link, however much of `plan` it covers.
     """
     source, destination = plan.link_source[passes.link], plan.link_destination[passes.link]
     duration = passes.end - passes.start
@@ -66,7 +69,8 @@ def find_tracks(plan: Plan, passes: ContactTable) -> IntArray:
     rows = order[is_first & ~is_two_way[order]]
     if not len(rows):
         return tracks
-    matches = tracks[_match_opposite_passes(plan, passes, rows)]
+    is_scheduled = ~find_permanent_rows(plan, passes) | has_only_passes
+    matches = tracks[_match_opposite_passes(plan, passes, rows, is_scheduled)]
     # Equal durations are ordered by start, so that no two tracks join each other.
     is_joined = (duration[matches] > duration[rows]) | (
         (duration[matches] == duration[rows]) & (passes.start[matches] < passes.start[rows])

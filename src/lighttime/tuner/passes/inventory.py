@@ -149,7 +149,8 @@ def group_tracks(plan: Plan, contacts: Iterable[NewContact]) -> list[Track]:
     if not (rows := remove_overlaps(contacts)):
         return []
     plan = build_contact_plan(plan, rows)
-    indexes = find_tracks(plan, find_passes(plan.contacts))[_index_passes(plan.contacts)]
+    indexes = find_tracks(plan, find_passes(plan.contacts), has_only_passes=True)
+    indexes = indexes[_index_passes(plan.contacts)]
     members = defaultdict[int, list[NewContact]](list)
     for track, row in zip(indexes.tolist(), rows, strict=True):
         members[track].append(row)
@@ -184,15 +185,22 @@ class PassInventory:
         ]
 
     def _list_planned_periods(self, contact: NewContact) -> list[Period]:
+        """Return the time of `contact` that overlaps a planned one, in transmit or in file time."""
         plan, table = self._plan, self._plan.contacts
+        offset = get_file_offset(contact, self.scenario.time_reference)
         for link in plan.find_links(contact.source, contact.destination):
             if plan.link_type[link] == contact.link_type:
                 first, last = table.offsets[link : link + 2]
                 rows = slice(
-                    first + table.end[first:last].searchsorted(contact.start, "right"),
-                    first + table.start[first:last].searchsorted(contact.end),
+                    first + table.end[first:last].searchsorted(contact.start - offset, "right"),
+                    first + table.start[first:last].searchsorted(contact.end + offset),
                 )
-                return [*zip(table.start[rows].tolist(), table.end[rows].tolist(), strict=True)]
+                shifts = (table.delay[rows] - offset) * bool(offset)
+                starts, ends = (
+                    table.start[rows] + shifts.clip(max=0),
+                    table.end[rows] + shifts.clip(0),
+                )
+                return [*zip(starts.tolist(), ends.tolist(), strict=True)]
         return []
 
     def _list_cancelled_periods(self, tracks: Sequence[Track]) -> dict[_Link, list[Period]]:
