@@ -16,10 +16,7 @@ def mark_expected_failure(value, reason):
     return pytest.param(value, marks=pytest.mark.xfail(strict=True, reason=reason))
 
 
-@pytest.mark.parametrize(
-    "duration",
-    [2, mark_expected_failure(3, "the router ignores the aggregator's 80 B of LTP headers"), 5],
-)
+@pytest.mark.parametrize("duration", [2, 2.5, 3, 3.5, 4, 5])
 def test_bundle_does_not_wait_for_passes_without_space_for_its_segment(duration):
     contacts = list(RELAY_CONTACTS)
     for start in range(300, 3600, 600):

@@ -8,6 +8,7 @@ from mypy_extensions import mypyc_attr
 
 from lighttime.plan.constants import EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER, SECOND
 from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
 from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.graph import END, LINK, MIN_HOP_COST, START, WINDOW_OFFSET
@@ -223,13 +224,17 @@ class RouteFinder:
             node,
             self.destination,
             time,
-            size,
+            self._add_segment_header(size),
             charge,
             ready_times=self.forbidden,
             hop_cost=router.hop_costs[self.cost_index],
             deadline=deadline,
             lookahead=time - self.now,
         )
+
+    def _add_segment_header(self, size: int) -> int:
+        """Return the volume of a pass in which a block with a bundle of `size` bytes can start."""
+        return max(size, min(size, self.router.segment_size) + MAX_HEADER_SIZE)
 
     def _search_route(
         self,
@@ -244,7 +249,7 @@ class RouteFinder:
             self.router.node,
             self.destination,
             self.now,
-            bundle.encoded_size,
+            self._add_segment_header(bundle.encoded_size),
             bundle.holding.charge,
             self._link_mask,
             ready_times,
