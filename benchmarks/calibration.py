@@ -1,6 +1,6 @@
 """Measures how often the intervals of `lighttime calibrate` cover a known error model.
 
-Usage: python -m benchmarks.calibration [LOG_COUNT]
+Usage: python -m benchmarks.calibration [LOG_COUNT [FIRST_SEED]]
 """
 
 import sys
@@ -31,7 +31,8 @@ CASES = {
 
 
 def main():
-    seeds = range(1000, 1000 + int(sys.argv[1] if sys.argv[1:] else 300))
+    first_seed = int(sys.argv[2]) if sys.argv[2:] else 1000
+    seeds = range(first_seed, first_seed + int(sys.argv[1] if sys.argv[1:] else 300))
     for name, (pass_count, rule, options) in CASES.items():
         results = measure_coverage(pass_count, rule, seeds, **options).items()
         cells = (f"{key} {coverage:.1%} ({bias:+.3f})" for key, (coverage, bias) in results)

@@ -73,6 +73,7 @@ def _draw_branch_damage(scenario: Scenario, seed: int, times: IntArray) -> Conta
     """Return the damage of `seed`, on the condition that none starts before its link's `times`."""
     (base, *later_plans), model = _list_schedules(scenario), scenario.error_model
     passes, known_contacts = find_passes(base.contacts), base.contacts
+    schedule = get_past_scenario(scenario, 0).plan.schedule
     damage = select_rows(passes, np.arange(0))
     for plan in later_plans:
         if len((added := subtract_contacts(plan.contacts, known_contacts)).start):
@@ -82,7 +83,9 @@ def _draw_branch_damage(scenario: Scenario, seed: int, times: IntArray) -> Conta
             damage = overlay_contacts(damage, drawn)
             known_contacts = overlay_contacts(known_contacts, added)
     for index in range(_MAX_DRAW_COUNT):
-        drawn = draw_damage(base, passes, model, (seed + index * _SEED_STRIDE) & MAX_SEED)
+        drawn = draw_damage(
+            base, passes, model, (seed + index * _SEED_STRIDE) & MAX_SEED, schedule=schedule
+        )
         is_past = drawn.start < times[drawn.link]
         damage = overlay_contacts(damage, select_rows(drawn, np.flatnonzero(~is_past)))
         is_open = (passes.start < times[passes.link]) & (passes.end > times[passes.link])

@@ -6,9 +6,10 @@ from typing import Final
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from lighttime.plan.constants import MILLISECOND
-from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
+from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan, Schedule
 from lighttime.plan.overrides import matches_pattern
 from lighttime.scenario.acquisition import remove_acquisitions
 from lighttime.scenario.conditions import DAMAGE_KINDS
@@ -30,7 +31,7 @@ from lighttime.scenario.tracks import find_tracks
 _FRACTION_FIELDS: Final = ("min_fraction", "max_fraction")
 
 
-def _hash_to_uniform(seed: int, *keys: IntArray) -> FloatArray:
+def hash_to_uniform(seed: int, *keys: IntArray) -> FloatArray:
     """Return one uniform value in [0, 1) per element of `keys`, using the SplitMix64 mixer."""
     state = np.full(len(keys[0]), seed, dtype=np.uint64)
     for key in (np.zeros_like(keys[0]), *keys):
@@ -76,12 +77,25 @@ def draw_rates(
         return table
     values, links = tabulate_link_models(plan, model), passes.link
     hops = plan.link_source[links] * len(plan.nodes) + plan.link_destination[links]
-    deviations = values["rate_spread"][links] * (
-        2 * _hash_to_uniform(seed, ~hops, passes.start) - 1
-    )
+    deviations = values["rate_spread"][links] * (2 * hash_to_uniform(seed, ~hops, passes.start) - 1)
     deviations[find_permanent_rows(plan, passes)] = 0
     table, rows = clip_to_windows(table, passes.offsets, passes.start, passes.end)
     return _scale_rates(table, (values["rate_factor"][links] * (1 + deviations))[rows])
+
+
+def find_tracked_time(
+    passes: ContactTable, schedule: Schedule | None
+) -> tuple[ContactTable, IntArray]:
+    """Return the parts of `passes` that have an antenna, and their passes' indexes.
+
+    A pass that never has one remains whole.
+    """
+    if not (schedule and len(schedule.blocked.start)):
+        return passes, np.arange(len(passes.start))
+    windows = passes.offsets, passes.start, passes.end
+    parts, indexes = clip_to_windows(subtract_contacts(passes, schedule.blocked), *windows)
+    whole = select_rows(passes, np.setdiff1d(np.arange(len(passes.start)), indexes))
+    return clip_to_windows(overlay_contacts(parts, whole), *windows)
 
 
 def draw_damage(
@@ -90,32 +104,47 @@ def draw_damage(
     model: ErrorModel,
     seed: int,
     draw_times: IntArray | None = None,
+    schedule: Schedule | None = None,
 ) -> ContactTable:
     """Return the parts of `passes` that `model` removes for `seed`. A track shares its draws.
 
-    They are keyed by its `draw_times`, which default to the starts of `passes`.
+    They are keyed by its `draw_times`, which default to the starts of `passes`. Partial damage is
+    a fraction of the time that `schedule` does not block, and lies in that time.
     """
     source, destination = plan.link_source[passes.link], plan.link_destination[passes.link]
     node_pair = np.minimum(source, destination) * len(plan.nodes) + np.maximum(source, destination)
     track_start = (passes.start if draw_times is None else draw_times)[find_tracks(plan, passes)]
     kind_draw, length_draw, position_draw = (
-        _hash_to_uniform(seed, 3 * node_pair + stream, track_start) for stream in range(3)
+        hash_to_uniform(seed, 3 * node_pair + stream, track_start) for stream in range(3)
     )
     values = tabulate_link_models(plan, model)
     thresholds = np.cumsum([values[name] for name in DAMAGE_KINDS], axis=0)
     kind = sum(row[passes.link] <= kind_draw for row in thresholds)
     is_lost, is_late, is_cut_short, is_intact = kind == 0, kind == 1, kind == 2, kind == 4
 
-    duration = passes.end - passes.start
+    parts, indexes = find_tracked_time(passes, schedule)
+    # Sums can exceed 63 bits, but their differences within a pass are exact.
+    sums = np.append(0, (parts.end - parts.start).cumsum())
+    bounds = indexes.searchsorted(np.arange(len(passes.start) + 1))
+    duration = np.diff(sums[bounds])
     min_fraction, max_fraction = (values[name][passes.link] for name in _FRACTION_FIELDS)
     fraction = min_fraction + (max_fraction - min_fraction) * length_draw
     length = np.where(is_lost, duration, _floor_to_milliseconds(duration * fraction))
     slack = duration - length
-    start = passes.start + np.select(
+    offset = np.select(
         [is_late, is_cut_short], [0, slack], _floor_to_milliseconds(slack * position_draw)
     )
+    part_offsets = sums[:-1] - sums[bounds[indexes]]
+
+    def convert_to_times(offsets: IntArray, is_reached: NDArray[np.bool_]) -> IntArray:
+        rows = bounds[:-1] + np.bincount(indexes[is_reached], minlength=len(offsets)).clip(1) - 1
+        return np.asarray(parts.start[rows] + offsets - part_offsets[rows])
+
+    start = convert_to_times(offset, part_offsets <= offset[indexes])
+    end = convert_to_times(offset + length, part_offsets < (offset + length)[indexes])
+    start, end = np.where(is_lost, passes.start, start), np.where(is_lost, passes.end, end)
     rows = np.flatnonzero(~is_intact & ~find_permanent_rows(plan, passes) & (length > 0))
-    return select_rows(passes, rows, start=start[rows], end=(start + length)[rows])
+    return select_rows(passes, rows, start=start[rows], end=end[rows])
 
 
 def remove_damage(plan: Plan, damage: ContactTable) -> ContactTable:
@@ -132,7 +161,7 @@ def sample_actual_contacts(plan: Plan, model: ErrorModel, seed: int) -> ContactT
         return plan.contacts
     scheduled = plan.get_scheduled_plan()
     passes = find_passes(scheduled.contacts)
-    damage = draw_damage(scheduled, passes, model, seed)
+    damage = draw_damage(scheduled, passes, model, seed, schedule=plan.schedule)
     if model.outages:
         damage = overlay_contacts(damage, draw_outages(scheduled, model, seed))
     return draw_rates(scheduled, remove_damage(plan, damage), passes, model, seed)

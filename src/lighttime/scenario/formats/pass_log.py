@@ -2,10 +2,11 @@
 
 from dataclasses import replace
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.document import raise_problems
@@ -16,7 +17,12 @@ from lighttime.scenario.formats.column_mapping import MappedFields
 from lighttime.scenario.formats.csv_columns import assign_other_columns
 from lighttime.scenario.formats.csv_header import DATE_FIELDS, Field, Header, find_header
 from lighttime.scenario.formats.csv_plan import CONTACT_FIELDS
-from lighttime.scenario.formats.csv_status import CONTACT_STATUSES, Status, StatusVocabulary
+from lighttime.scenario.formats.csv_status import (
+    CONTACT_STATUSES,
+    Status,
+    StatusVocabulary,
+    classify_cell,
+)
 from lighttime.scenario.formats.csv_table import CsvTable
 from lighttime.scenario.formats.csv_times import TimeParser
 from lighttime.scenario.formats.options import ColumnMapping
@@ -32,9 +38,21 @@ _FIELDS: Final = {
     ),
     **DATE_FIELDS,
 }
-_STATUSES: Final = StatusVocabulary(CONTACT_STATUSES.subjects, {}, Status.PRESENT)  # volumes decide
+_STATUSES: Final = StatusVocabulary(CONTACT_STATUSES.subjects, {}, Status.PRESENT)  # skip no row
+_FAILED: Final = "(aws)?failed|fail(ure)?|missed|lost|down|unavailable"
+_FUTURE: Final = "planned|scheduled|upcoming|booked|reserved|pending|requested|tentative|future"
+_RUNNING: Final = "inprogress|ongoing|prepass"
+_FLOWN: Final = "completed?|done|executed|flown|success(ful)?|succeeded|postpass|partial|degraded"
 _COLUMN_ADVICE: Final = "to name other titles, give --column, as in --column start=BOT"
 _LINK: Final = r"^\s*([^<>]+?)\s*(?:->|\u2192)\s*([^<>]+?)\s*$"
+
+
+class LogLines(NamedTuple):
+    """By line number."""
+
+    volumes: IntArray
+    is_unflown: NDArray[np.bool_]  # its status is cancelled, or the pass has not ended
+    is_failed: NDArray[np.bool_]  # by its status
 
 
 def _find_log_header(path: str, text: str, columns: ColumnMapping) -> Header:
@@ -90,8 +108,34 @@ def _parse_volumes(table: CsvTable) -> IntArray:
     return volumes
 
 
-def read_pass_log(path: Path, columns: ColumnMapping) -> tuple[ContactList, IntArray]:
-    """Return the rows, with placeholders for rates and delays, and the bytes of each line."""
+def _match_statuses(table: CsvTable, vocabulary: StatusVocabulary) -> NDArray[np.bool_]:
+    """Return the rows that a status column marks as absent, by `vocabulary`."""
+    mask = np.zeros(len(table.cells), np.bool_)
+    for meaning, column in table.header.columns.items():
+        if column.kind == "status":
+            cells = table.cells[meaning]
+            values = [
+                cell
+                for cell in cells.unique()
+                if classify_cell(column.title, cell, vocabulary) is Status.ABSENT
+            ]
+            mask |= cells.is_in(values).to_numpy()
+    return mask
+
+
+def _classify_rows(table: CsvTable, volumes: IntArray) -> list[NDArray[np.bool_]]:
+    """Return `is_unflown` and `is_failed` by row. A status that was never updated means nothing."""
+    is_flagged, is_failed, is_future, is_running, is_flown = (
+        _match_statuses(table, _STATUSES._replace(patterns={Status.ABSENT: pattern}))
+        for pattern in ("(?!)", _FAILED, _FUTURE, _RUNNING, _FLOWN)
+    )
+    is_cancelled = is_flagged | _match_statuses(table, CONTACT_STATUSES) & ~is_failed
+    is_future &= ~is_flown & ~is_failed & ((volumes == 0) | (is_flown & ~is_flagged).any())
+    return [is_cancelled | is_future | is_running, is_failed & ~is_flagged]
+
+
+def read_pass_log(path: Path, columns: ColumnMapping) -> tuple[ContactList, LogLines]:
+    """Return the rows, with placeholders for rates and delays, and their other values."""
     name, text = str(path), read_table_text(path).replace("\N{NO-BREAK SPACE}", " ")
     header = _find_log_header(name, text, columns)
     table = CsvTable(name, text, header, {"link_type": DEFAULT_LINK_TYPE}, _STATUSES)
@@ -123,6 +167,8 @@ def read_pass_log(path: Path, columns: ColumnMapping) -> tuple[ContactList, IntA
     )
     # A lost pass may be logged without a duration; its row must still name that pass.
     contacts = replace(contacts, end=end + (start == end))
-    volumes_by_line = np.zeros(lines.max() + 1, np.int64)
-    volumes_by_line[lines] = volumes
-    return anchor_times(contacts), volumes_by_line
+    values = []
+    for column in volumes, *_classify_rows(table, volumes):
+        values.append(np.zeros(lines.max() + 1, column.dtype))
+        values[-1][lines] = column
+    return anchor_times(contacts), LogLines(*values)

@@ -2,19 +2,25 @@
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, FloatArray, IntArray
 from lighttime.scenario.intervals import clip_to_windows, select_rows
 from lighttime.scenario.model import ErrorModel, Scenario
+from lighttime.tuner.calibration.drained_passes import find_drained_passes
 from lighttime.tuner.calibration.log import PassLog
+from lighttime.tuner.calibration.row_times import (
+    align_shifted_rows,
+    find_logged_periods,
+    remove_omitted_volumes,
+)
 from lighttime.tuner.learning.estimators import get_t_quantile
 from lighttime.tuner.learning.planned_passes import (
+    CUT_SHORT,
     INTACT,
     INTERRUPTED,
     LOST,
@@ -50,10 +56,13 @@ class PassComparison:
     predicted_sizes: FloatArray  # of a permanent link, only for the period of its rows
     actual_sizes: FloatArray
     kinds: IntArray
-    fractions: FloatArray  # of the scheduled duration, as an `ErrorModel` draws them
+    fractions: FloatArray  # of the time with an antenna, as an `ErrorModel` draws them
     # By link, its rates over the planned ones in the passes without a hidden interruption.
     rate_ratios: dict[int, FloatArray]
+    rate_weights: dict[int, FloatArray]  # the predicted volume of each of those
     blind_spots: dict[int, BlindSpot]  # by link
+    is_drained: Mask  # its sender ran out of data
+    is_contradictory: Mask  # it counts as lost, by a failed row that has its whole volume
 
 
 def _find_min_ratio(ratios: FloatArray, model: ErrorModel) -> float:
@@ -94,26 +103,20 @@ def find_scripted_rows(scenario: Scenario, table: ContactTable) -> Mask:
     return mask
 
 
-def _find_logged_periods(planned: PlannedPasses, rows: ContactTable) -> tuple[IntArray, IntArray]:
-    """Return the first start and the last end of the `rows` of each pass."""
-    parts, row_indexes = clip_to_windows(planned.passes, rows.offsets, rows.start, rows.end)
-    indexes = planned.assign_passes(parts)[1]
-    start, end = np.full(len(planned.volumes), NEVER), np.zeros(len(planned.volumes), np.int64)
-    np.minimum.at(start, indexes, rows.start[row_indexes])
-    np.maximum.at(end, indexes, rows.end[row_indexes])
-    return start, end
-
-
 def compare_passes(scenario: Scenario, log: PassLog, skip_unlisted: bool) -> PassComparison:
-    plan, rows = scenario.plan, log.rows
+    plan = scenario.plan
     planned = PlannedPasses(plan, log.resolution)
     passes, is_permanent = planned.passes, planned.is_permanent
-    start, end = _find_logged_periods(planned, rows)
+    start, end = find_logged_periods(planned, log.rows)
+    rows = align_shifted_rows(planned, log)
     is_listed = start < end
     is_compared = is_listed.copy()
     if not skip_unlisted and len(indexes := np.flatnonzero(is_listed & ~is_permanent)):
         is_inside = (passes.start >= start[indexes].min()) & (passes.end <= end[indexes].max())
         is_compared |= is_inside & np.isin(passes.link, rows.link) & ~is_permanent
+    unflown, indexes = planned.assign_passes(log.unflown)
+    unflown_times = planned.sum_by_pass(indexes, unflown.end - unflown.start)
+    is_compared &= is_permanent | (unflown_times <= MIN_DAMAGE_FRACTION * planned.usable_times)
     is_compared &= planned.volumes > 0
 
     # A row's volume is divided among its passes by their predictions for its time.
@@ -121,6 +124,7 @@ def compare_passes(scenario: Scenario, log: PassLog, skip_unlisted: bool) -> Pas
     pass_indexes, volumes = planned.assign_passes(parts)[1], compute_volumes(parts)
     row_predictions = np.bincount(row_indexes, volumes, len(rows.start))
     row_ratios = log.volumes / np.where(row_predictions > 0, row_predictions, np.inf)
+    row_ratios = remove_omitted_volumes(scenario, planned, replace(log, rows=rows), row_ratios)
     actual_sizes = planned.sum_by_pass(pass_indexes, volumes * row_ratios[row_indexes])
     covered_sizes = planned.sum_by_pass(pass_indexes, volumes * (row_ratios[row_indexes] > 0))
     usable, indexes = planned.assign_passes(plan.contacts)
@@ -135,14 +139,22 @@ def compare_passes(scenario: Scenario, log: PassLog, skip_unlisted: bool) -> Pas
     is_whole = kinds == INTACT
     lost_times[is_whole], covered_sizes[is_whole] = 0, planned.volumes[is_whole]
     is_scripted = find_scripted_rows(scenario, passes) & ~is_permanent
+    is_drained = find_drained_passes(plan, passes, actual_sizes, is_compared & ~is_permanent)
+    is_compared &= ~(is_drained & (kinds == LOST))  # there was nothing to send
+    kinds[is_drained & (kinds == CUT_SHORT)] = INTACT
     is_measured = is_compared & ~is_scripted & ~is_permanent & (kinds != LOST)
     is_permanent_row = np.bincount(row_indexes, is_permanent[pass_indexes], len(rows.start)) > 0
     is_permanent_row &= (row_ratios > 0) & ~find_scripted_rows(scenario, rows)
-    rate_ratios, blind_spots = {}, defaultdict[int, BlindSpot](BlindSpot)
+    rate_ratios, rate_weights, blind_spots = {}, {}, defaultdict[int, BlindSpot](BlindSpot)
     for link in np.unique(rows.link).tolist():
         first, last = passes.offsets[link : link + 2]
         indexes = first + np.flatnonzero(is_measured[first:last])
         ratios = actual_sizes[indexes] / covered_sizes[indexes]
+        # A lower bound says something only if it exceeds what the full passes show.
+        full_ratios = ratios[~is_drained[indexes]]
+        min_bound = np.median(full_ratios) if len(full_ratios) else np.inf
+        is_kept = ~is_drained[indexes] | (ratios >= min_bound)
+        indexes, ratios = indexes[is_kept], ratios[is_kept]
         if len(indexes):
             is_inlier = ratios >= (min_ratio := _find_min_ratio(ratios, scenario.error_model))
             outliers, shares = (
@@ -151,13 +163,25 @@ def compare_passes(scenario: Scenario, log: PassLog, skip_unlisted: bool) -> Pas
             )
             lost_times[outliers] += shares * (planned.usable_times[outliers] - lost_times[outliers])
             kinds[outliers[kinds[outliers] == INTACT]] = INTERRUPTED
-            ratios = ratios[is_inlier]
+            indexes, ratios = indexes[is_inlier], ratios[is_inlier]
             blind_spots[link] = _measure_blind_spot(ratios, min_ratio, scenario.error_model)
-        link_rows = slice(*rows.offsets[link : link + 2])
-        rate_ratios[link] = np.append(ratios, row_ratios[link_rows][is_permanent_row[link_rows]])
+        link_rows = np.arange(*rows.offsets[link : link + 2])
+        link_rows = link_rows[is_permanent_row[link_rows]]
+        rate_ratios[link] = np.append(ratios, row_ratios[link_rows])
+        rate_weights[link] = np.append(covered_sizes[indexes], row_predictions[link_rows])
     lost_times -= (kinds == INTERRUPTED) * passes.get_acquisition_times(0)
+    is_failed = planned.sum_by_pass(pass_indexes, (~log.is_failed[row_indexes]).astype(int)) == 0
+    is_contradictory = (
+        is_failed & (actual_sizes > 0) & is_compared & (kinds == INTACT) & ~is_permanent
+    )
+    if is_contradictory.any():  # such a volume is the planned one
+        is_zero = np.bincount(row_indexes, is_contradictory[pass_indexes], len(rows.start)) > 0
+        corrected = replace(log, volumes=log.volumes * ~is_zero, is_failed=log.is_failed & False)
+        result = compare_passes(scenario, corrected, skip_unlisted)
+        return replace(result, is_contradictory=is_contradictory)
     return PassComparison(
         *(planned, received, is_compared, is_listed, is_scripted, start, end),
         np.where(is_permanent, period_sizes, planned.volumes),
-        *(actual_sizes, kinds, lost_times / (passes.end - passes.start), rate_ratios, blind_spots),
+        *(actual_sizes, kinds, lost_times / planned.tracked_times, rate_ratios, rate_weights),
+        *(blind_spots, is_drained, is_contradictory),
     )

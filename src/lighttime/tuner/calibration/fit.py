@@ -1,5 +1,6 @@
 """Estimates each link's behavior from its compared passes, and converts that to an error model."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import replace
 from typing import Final
@@ -73,9 +74,8 @@ class LinkFitter:
 
     def _correct_edges(self, failures: Failures, indexes: IntArray) -> Failures:
         """An interruption within one acquisition time of either end looks late or cut short."""
-        passes = self._planned.passes
         fraction = ((failures.min_fraction or 0) + (failures.max_fraction or 0)) / 2
-        slacks = (passes.end[indexes] - passes.start[indexes]) * (1 - fraction)
+        slacks = self._planned.tracked_times[indexes] * (1 - fraction)
         shares = self._acquisition_times[indexes] / slacks.clip(1)
         if not (share := float(shares.clip(max=_MAX_EDGE_SHARE).mean())):
             return failures
@@ -146,8 +146,12 @@ class LinkFitter:
         failures = self._fit_failures(indexes[self._is_used[indexes]])
         rate_factor, rate_spread = None, 0.0
         if len(ratios):
-            rate_factor = estimators.estimate_mean(ratios)
-            rate_spread = estimators.fit_uniform_range(ratios)[1] / rate_factor.value - 1
+            # The ratio of the sums, with the variance of a ratio estimator.
+            weights = comparison.rate_weights[link] / comparison.rate_weights[link].mean()
+            mean = float(np.average(ratios, weights=weights))
+            rate_factor = estimators.estimate_mean(mean + weights * (ratios - mean))
+            deviation = math.sqrt(np.average(np.square(ratios - mean), weights=weights))
+            rate_spread = math.sqrt(3) * deviation / mean
         if rate_factor and rate_factor.high and failures:  # concealed interruptions lower the mean
             share = (failures.interrupted.high or 0) * failures.pass_count / len(ratios)
             concealed = min(1, share) * comparison.blind_spots[link].fraction

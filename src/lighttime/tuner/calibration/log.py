@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lighttime.plan.constants import MINUTE, NEVER, SECOND
 from lighttime.plan.document import raise_problems
@@ -18,7 +19,12 @@ from lighttime.scenario.contact_times import ContactAligner
 from lighttime.scenario.formats.options import ColumnMapping
 from lighttime.scenario.formats.pass_log import read_pass_log
 from lighttime.scenario.formats.times import shift_times
-from lighttime.scenario.intervals import clip_to_windows, find_passes, select_rows
+from lighttime.scenario.intervals import (
+    clip_to_windows,
+    find_passes,
+    select_rows,
+    subtract_contacts,
+)
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.time_reference import convert_to_transmit_times
 
@@ -29,7 +35,11 @@ _SHIFT_TOLERANCE: Final = 0.25  # of a delay, within which a pass's end counts a
 class PassLog:
     path: str
     rows: ContactTable  # those that overlap a scheduled pass; only their times have a meaning
-    volumes: IntArray  # by row
+    volumes: IntArray  # by row, as are the next three
+    start: IntArray  # also where that lies outside the plan
+    end: IntArray
+    is_failed: NDArray[np.bool_]
+    unflown: ContactTable  # the time that only rows of cancelled and future passes have
     resolution: int  # of its times
     warnings: list[str]
 
@@ -75,9 +85,7 @@ def _describe_shifts(plan: Plan, rows: ContactTable, resolution: int) -> list[st
 
 def load_pass_log(path: Path, scenario: Scenario, columns: ColumnMapping) -> PassLog:
     plan = scenario.plan.get_scheduled_plan()
-    contacts, volumes_by_line = read_pass_log(path, columns)
-    durations_by_line = np.ones_like(volumes_by_line)
-    durations_by_line[contacts.line] = contacts.end - contacts.start
+    contacts, log_lines = read_pass_log(path, columns)
     statements, epoch = contacts.reference_statements, get_file_epoch(scenario)
     contacts = ContactAligner(epoch, scenario.first_day, None).align_contacts(
         replace(contacts, reference_statements=[]), plan.nodes
@@ -102,17 +110,30 @@ def load_pass_log(path: Path, scenario: Scenario, columns: ColumnMapping) -> Pas
     contacts = convert_to_transmit_times(
         contacts, plan.nodes, reference if reference.any() else None, may_move_epoch=False
     )
-    contacts = remove_invalid_contacts(replace(contacts, end_delay=None))
-    raise_problems(contacts.problems)
-    # The table has no column for lines, so its rates carry them.
-    table = build_actual_table(
-        plan, shift_times(replace(contacts, rate=contacts.line), -scenario.start)
+    contacts = replace(contacts, end_delay=None)
+    is_unflown = log_lines.is_unflown[contacts.line]
+    unflown = build_actual_table(
+        plan, shift_times(contacts.select_rows(is_unflown), -scenario.start)
     )
+    contacts = remove_invalid_contacts(contacts.select_rows(~is_unflown))
+    raise_problems(contacts.problems)
+    contacts = shift_times(contacts, -scenario.start)
+    # The table has no column for lines, so its rates carry them.
+    table = build_actual_table(plan, replace(contacts, rate=contacts.line))
     warnings = contacts.warnings + [
         f"{path}: {text}" for text in _describe_shifts(plan, table, resolution)
     ]
     indexes = clip_to_windows(plan.contacts, table.offsets, table.start, table.end)[1]
     rows = select_rows(table, np.unique(indexes))
+    if len(lines := np.flatnonzero(log_lines.is_unflown)):
+        all_lines = np.setdiff1d(all_lines, lines)
+        text = (
+            f"{path}:{lines[0]}: by their status, {format_count(len(lines), 'row')} of the log "
+            f"{'was' if len(lines) == 1 else 'were'} cancelled or not yet flown"
+        )
+        if not len(all_lines):
+            raise InputError(f"{text}, and no other row remains")
+        warnings.append(f"{text}; the estimates omit those passes")
     if not len(rows.start):
         raise InputError(
             f"{path}: no row overlaps a planned pass of its link; give the scenario with the plan "
@@ -123,7 +144,17 @@ def load_pass_log(path: Path, scenario: Scenario, columns: ColumnMapping) -> Pas
             f"{path}:{lines[0]}: {format_count(len(lines), 'row')} without a planned pass on that "
             f"link at that time {'is' if len(lines) == 1 else 'are'} ignored"
         )
-    is_cut = (rows.start == 0) | (rows.end == plan.end)  # the plan may lack a part of such a row
-    shares = np.where(is_cut, (rows.end - rows.start) / durations_by_line[rows.rate], 1)
-    volumes = np.rint(volumes_by_line[rows.rate] * shares.clip(max=1)).astype(np.int64)
-    return PassLog(str(path), rows, volumes, resolution, warnings)
+    start, end = np.zeros((2, len(log_lines.volumes)), np.int64)
+    start[contacts.line] = contacts.start
+    end[contacts.line] = np.where(contacts.end < NEVER - scenario.start, contacts.end, plan.end)
+    return PassLog(
+        str(path),
+        rows,
+        log_lines.volumes[rows.rate],
+        start[rows.rate],
+        end[rows.rate],
+        log_lines.is_failed[rows.rate],
+        subtract_contacts(unflown, rows),
+        resolution,
+        warnings,
+    )

@@ -7,7 +7,7 @@ import numpy as np
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
 from lighttime.scenario.conditions import DAMAGE_KINDS, ErrorModel, OutageModel
-from lighttime.scenario.damage import sample_actual_contacts
+from lighttime.scenario.damage import find_tracked_time, sample_actual_contacts
 from lighttime.scenario.intervals import clip_to_windows, find_passes, subtract_contacts
 from lighttime.scenario.link_roles import find_permanent_rows
 
@@ -40,10 +40,12 @@ class PlannedPasses:
         usable, indexes = self.assign_passes(plan.contacts)
         self.volumes = self.sum_by_pass(indexes, compute_volumes(usable))
         self.usable_times = self.sum_by_pass(indexes, usable.end - usable.start)
-        self._usable_start = np.full(len(passes.start), NEVER)
-        self._usable_end = np.zeros_like(passes.start)
-        np.minimum.at(self._usable_start, indexes, usable.start)
-        np.maximum.at(self._usable_end, indexes, usable.end)
+        tracked, pass_indexes = find_tracked_time(passes, plan.schedule)
+        self.tracked_times = self.sum_by_pass(pass_indexes, tracked.end - tracked.start)
+        self.usable_start = np.full(len(passes.start), NEVER)
+        self.usable_end = np.zeros_like(passes.start)
+        np.minimum.at(self.usable_start, indexes, usable.start)
+        np.maximum.at(self.usable_end, indexes, usable.end)
 
     def assign_passes(self, table: ContactTable) -> tuple[ContactTable, IntArray]:
         """Return the parts of `table` within the passes, and the index of each one's pass."""
@@ -61,8 +63,8 @@ class PlannedPasses:
         """Return the damage of each pass, whose kind is that of its greatest loss."""
         gaps, indexes = self.find_gaps(actual)
         durations = gaps.end - gaps.start
-        is_head = gaps.start == self._usable_start[indexes]
-        is_tail = gaps.end == self._usable_end[indexes]
+        is_head = gaps.start == self.usable_start[indexes]
+        is_tail = gaps.end == self.usable_end[indexes]
         is_lost = self.sum_by_pass(indexes, durations) >= self.usable_times
         durations = np.where(durations < self._resolution, 0, durations)
         masks = is_head, is_tail, ~(is_head | is_tail)
