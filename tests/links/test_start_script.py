@@ -149,6 +149,19 @@ def test_program_that_fails_is_named(write_export, capsys, program, message):
     assert re.search(message, output)
 
 
+def test_ion_daemon_that_ends_is_named(write_export, tmp_path, capsys):
+    """The first submission ends it, after the epoch."""
+    start = ION_PROGRAMS["ionstart"] + "; mkfifo stop; (ltpclock &); read -r _ < stop"
+    write_export(
+        count=1,
+        ionstart=start,
+        ltpclock="echo > stop; read -r _ < stop",
+        bpsendfile="[[ $PWD != */node2 ]] || echo > stop",
+    )
+    status, output = capture_command(capsys, *LINKS_COMMAND[3:], "--out", "out", "--end", 3)
+    assert (status, "ltpclock of node2 has ended" in output) == (1, True)
+
+
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
 def test_nodes_end_with_a_command_that_is_still_starting_them(write_export, tmp_path, number):
     write_export(ionstart="exec flock ../lock sh -c 'touch ../locked; sleep 600'")
