@@ -43,7 +43,7 @@ def test_hdtn_routes_on_passes_that_its_waits_make_too_short(tune):
 
 @pytest.mark.parametrize("announced", [False, True])
 def test_ion_loses_the_bundles_of_an_outage_that_outlasts_its_retries(tune, announced):
-    scenario = make_direct_scenario(*make_outage(10, 200, announced=announced))
+    scenario = make_direct_scenario(*make_outage(10, 300, announced=announced))
     result = tune(scenario, target="ion")
     assert result.get_exit_status() == 3
     assert re.search(r"at about \d+ s outlasts ION's retries", list_verdicts(result)[0])
@@ -51,11 +51,11 @@ def test_ion_loses_the_bundles_of_an_outage_that_outlasts_its_retries(tune, anno
 
 
 def test_ion_loses_the_bundles_that_it_sends_to_a_crashed_node(tune):
-    scenario = make_direct_scenario(crashes=[("e", 10, 190)])
+    scenario = make_direct_scenario(crashes=[("e", 10, 290)])
     assert tune(scenario, target="ion").get_exit_status() == 3
 
 
-@pytest.mark.parametrize("outage", [(10, 14), (100, 300)])
+@pytest.mark.parametrize("outage", [(10, 14), (10, 200), (100, 300)])
 def test_ion_survives_a_short_or_unused_outage(tune, outage):
     assert tune(make_direct_scenario(*make_outage(*outage)), target="ion").get_exit_status() == 0
 

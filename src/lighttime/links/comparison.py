@@ -36,7 +36,7 @@ def _replay_model(run_config: RunConfig, counts: IntArray, end: int) -> _Result:
     """Return the result at `end`, by which flow `i` has `counts[i]` submissions."""
     delivery_times, offsets = np.full(counts.sum(), NEVER), counts.cumsum() - counts
     sent_bytes = np.zeros_like(run_config.plan.link_source)
-    cancelled = CancelledSubmissions(run_config.cancelling_outages)
+    cancelled = CancelledSubmissions(run_config)
 
     def add_rows(ledgers: list[bytes]) -> int:
         rows, nodes = stack_rows(ledgers)
@@ -51,6 +51,7 @@ def _replay_model(run_config: RunConfig, counts: IntArray, end: int) -> _Result:
         return 0
 
     stream_replay(run_config, ReplayLimits(), add_rows, DRAIN_INTERVAL)
+    cancelled.simulate_sessions()
     delivery_times[cancelled.contains(*expand_counts(counts))] = NEVER
     return _Result(delivery_times, sent_bytes.tolist())
 

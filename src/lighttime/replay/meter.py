@@ -83,8 +83,7 @@ class OutcomeMeter:
         self._pass_bytes = np.zeros((len(PRIORITY_NAMES), len(self._pass_keys)), np.int64)
         self._is_pass_used = np.zeros(len(self._pass_keys), np.bool_)
         self._uncommitted = {crash.node: b"" for crash in run_config.crashes}
-        outages = run_config.cancelling_outages
-        self._cancelled = CancelledSubmissions(outages) if outages else None
+        self._cancelled = CancelledSubmissions(run_config)
         self._deferred_deliveries: list[dict[str, IntArray]] = []  # until all transfers are known
 
     def add_rows(self, ledgers: list[bytes]) -> int:
@@ -216,6 +215,7 @@ class OutcomeMeter:
         return self._missed_traffic.measure_prefix(end)
 
     def build_outcome(self) -> Outcome:
+        self._cancelled.simulate_sessions()
         while self._deferred_deliveries:
             self._add_deliveries(self._deferred_deliveries.pop())
         plan, classes = self._plan, list(enumerate(self._classes))
@@ -239,4 +239,5 @@ class OutcomeMeter:
             used_pass_count=int((self._is_pass_used & is_scheduled).sum()),
             burst_count=self._burst_count,
             missed_ranges=self._missed_traffic.list_ranges(),
+            first_cancellation=self._cancelled.first_session,
         )

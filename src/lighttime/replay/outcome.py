@@ -41,6 +41,15 @@ class Pass(msgspec.Struct, frozen=True):
     end: int
 
 
+class CancelledSession(msgspec.Struct, frozen=True):
+    """An LTP session from `node` to `peer` that ION would cancel at `end`."""
+
+    node: int
+    peer: int
+    start: int
+    end: int
+
+
 class FirstMisses(msgspec.Struct, frozen=True):
     """What a replay had missed before plan time `end`, whatever follows."""
 
@@ -67,6 +76,7 @@ class Outcome(msgspec.Struct, frozen=True):
     used_pass_count: int = 0  # of the scheduled passes with any transmission, per link
     burst_count: int = 0  # of `TRANSMIT` records: the replay's cost, independent of the machine
     missed_ranges: list[MissedRange] = []
+    first_cancellation: CancelledSession | None = None  # only in a trial for ION
 
     @property
     def offered_bytes(self) -> int:

@@ -33,13 +33,11 @@ class Capture(msgspec.Struct, frozen=True):
     end: int = NEVER
 
 
-class CancellingOutage(msgspec.Struct, frozen=True):
-    """ION cancels the LTP sessions that `node` starts toward `peer` in `start:end`."""
+class SessionContacts(msgspec.Struct, frozen=True, eq=False):
+    """What the LTP sessions of ION meet, without the waits that a trial adds to each delay."""
 
-    node: int
-    peer: int
-    start: int
-    end: int
+    planned: ContactTable  # from which ION computes its timers
+    actual: ContactTable  # less the downtimes of the receivers
 
 
 class TcpclListener(msgspec.Struct, frozen=True):
@@ -93,8 +91,8 @@ class RunConfig:
     revisions: list[PlanRevision] = field(default_factory=list)
     fast_forward: int = 0  # a paced run replays at full speed up to this time
     load: float = 1.0  # the factor by which `plan.flows` exceed the scenario's traffic
-    # In a trial for ION, the bundles of these sessions count as undelivered.
-    cancelling_outages: list[CancellingOutage] = field(default_factory=list)
+    # In a trial for ION: the bundles of the sessions that it would cancel count as undelivered.
+    session_contacts: SessionContacts | None = None
     # For replays with other passes. None with `tune --target`, and in version 0.3.0 or earlier.
     contact_inputs: "ContactInputs | None" = None
     scripted_changes: "tuple[ResolvedBranch, ...]" = ()  # see `Scenario.scripted_changes`

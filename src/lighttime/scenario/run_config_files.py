@@ -24,12 +24,12 @@ from lighttime.scenario.change_types import ResolvedBranch
 from lighttime.scenario.intervals import CONTACT_COLUMNS
 from lighttime.scenario.model import ContactInputs
 from lighttime.scenario.run_config import (
-    CancellingOutage,
     Capture,
     Crash,
     PayloadMode,
     PlanRevision,
     RunConfig,
+    SessionContacts,
     TcpclListener,
 )
 
@@ -77,7 +77,7 @@ class _RunConfigFields(msgspec.Struct):
     revisions: list[PlanRevision] = []
     fast_forward: int = 0
     load: float = 1.0
-    cancelling_outages: list[CancellingOutage] = []
+    session_contacts: SessionContacts | None = None
     contact_inputs: ContactInputs | None = None
     scripted_changes: tuple[ResolvedBranch, ...] = ()
     branch: ResolvedBranch | None = None

@@ -95,6 +95,8 @@ class TuningResult:
     reused_count: int = 0  # of the trials that were read from the log
     wall_time_s: float = 0
     duration: str | None = None  # of the traffic that all results cover
+    # Only in the export: the budgets of the nodes whose unlimited storage `--fix` pins.
+    export_assignments: list[str] = field(default_factory=list)
 
     def set_changes(self, changes: Sequence[MeasuredChange]) -> None:
         """Make `settings` the starting settings with `changes`."""

@@ -35,7 +35,7 @@ from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import forecast_limits
 from lighttime.tuner.search.sizing import apply_limits, select_unfixed
 from lighttime.tuner.search.stages import MeasuredChange, SettingsSearch
-from lighttime.tuner.search.targets import TARGET_MODELS, list_target_changes
+from lighttime.tuner.search.targets import TARGET_MODELS, check_fixed_values, list_target_changes
 from lighttime.tuner.session import TuningSession
 from lighttime.tuner.trials.processes import ProcessDriver
 from lighttime.tuner.trials.remote import bind_hosts
@@ -63,7 +63,7 @@ def prepare_scenario(scenario: Scenario | Path | str, duration: str | None, verb
 
 
 def _build_model(
-    scenario: Scenario, options: TuningOptions, observer: Observer
+    scenario: Scenario, options: TuningOptions, observer: Observer, budgets: tuple[int, ...]
 ) -> tuple[SampleModel, Findings]:
     runs = [load_measured_run(Path(directory)) for directory in options.run_directories]
     model, findings = learn_from_runs(scenario, runs)
@@ -76,7 +76,7 @@ def _build_model(
         run = measure_pilot_run(scenario)
         learned_model, findings = learn_from_runs(scenario, [run], measures_faults=True)
         model = SampleModel(scenario, pilot_contacts=learned_model.contacts)
-    return TargetSampleModel(**vars(model), target=options.target), findings
+    return TargetSampleModel(**vars(model), target=options.target, budgets=budgets), findings
 
 
 def _derive_from_plan(model: SampleModel, options: TuningOptions, result: TuningResult) -> None:
@@ -85,7 +85,7 @@ def _derive_from_plan(model: SampleModel, options: TuningOptions, result: Tuning
     fixed_keys = FixedKeys(plan, options.fixed_keys)
     changes: list[Change] = []
     if target in TARGET_MODELS:
-        changes = list_target_changes(plan, settings, target)
+        changes = list_target_changes(plan, settings, target, model.scenario.plan.contacts)
         if any(map(fixed_keys.is_fixed, TARGET_MODELS[target].fixed_keys)):
             result.notes.append(f"--fix pins keys that the model of {target.upper()} sets.")
     result.set_changes([MeasuredChange(change) for change in fixed_keys.filter_changes(changes)])
@@ -113,15 +113,19 @@ def tune_scenario(
     if not isinstance(settings, Settings):
         settings = load_settings(Path(settings), base=base, plan=scenario.plan)
     stated = scenario = replace(scenario, settings=settings)
-    patterns = list(options.fixed_keys)
+    patterns, budgets = list(options.fixed_keys), tuple[int, ...]()
     if target_model := TARGET_MODELS.get(options.target):
         raise_problems(target_model.check_input(stated))
         scenario = restrict_scenario(stated, target_model.has_priorities)
+        pinned_keys = FixedKeys(scenario.plan, patterns)
+        raise_problems(check_fixed_values(scenario.plan, settings, options.target, pinned_keys))
+        budgets = tuple(node.storage_bytes for node in resolve_plan(stated.plan, settings).nodes)
         patterns += target_model.fixed_keys
     fixed_keys = FixedKeys(scenario.plan, patterns)
-    model, findings = _build_model(scenario, options, observer)
+    model, findings = _build_model(scenario, options, observer, budgets)
     result = TuningResult(scenario.settings, scenario.settings, findings)
     result.notes += describe_overrides(scenario)
+    checks_deadline = deadline + MIN_CONFIRMATION_SECONDS  # one for all checks of an export
     with lock_output_directory(directory, "tune", OUTPUT_NAMES):
         _derive_from_plan(model, options, result)
         if not options.is_plan_only:
@@ -146,14 +150,17 @@ def tune_scenario(
                 search = SettingsSearch(runner, result.settings, base, fixed_keys)
                 TuningSession(search, options, result, confirm, driver).run_stages()
                 if target_model:
+                    runner.deadline = checks_deadline
                     losses = SingleLosses(runner, options.tolerated_losses)
                     check_target_remedies(stated, losses, options, result)
-                    check_target_result(stated, model, losses, options, result, deadline)
+                    check_target_result(
+                        stated, model, losses, options, result, checks_deadline, observer
+                    )
             result.replay_count, result.reused_count = runner.replay_count, runner.reused_count
         elif target_model:
-            check_target_result(stated, model, None, options, result, deadline)
+            check_target_result(stated, model, None, options, result, checks_deadline, observer)
         if target_model and result.diagnosis:
-            seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())
+            seconds = checks_deadline - time.monotonic()
             check_stated_remedies(result.diagnosis, stated, result.settings, seconds)
         result.wall_time_s = time.monotonic() - start_time
         write_outputs(directory, stated, options.target, result)

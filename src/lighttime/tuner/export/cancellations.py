@@ -1,61 +1,95 @@
-"""The outages that outlast ION's retries. ION then loses the anonymous bundles of the session."""
+"""The input and the causes of the LTP sessions that ION cancels. It loses their bundles."""
 
-from collections.abc import Iterator
+import math
+from dataclasses import replace
 
 import numpy as np
 
+from lighttime.plan.constants import SECOND
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
+from lighttime.plan.units import describe_duration
 from lighttime.protocol.ltp.parameters import HopParameters
+from lighttime.replay.outcome import CancelledSession
+from lighttime.scenario.changes import Change
 from lighttime.scenario.damage import apply_fault
-from lighttime.scenario.intervals import find_passes, subtract_contacts
+from lighttime.scenario.formats.times import describe_plan_time
+from lighttime.scenario.intervals import clip_to_windows, select_rows, subtract_contacts
 from lighttime.scenario.model import LinkFault
-from lighttime.scenario.run_config import CancellingOutage, RunConfig
-from lighttime.tuner.export.ion import MIN_RETRIES
+from lighttime.scenario.run_config import Crash, RunConfig, SessionContacts
+from lighttime.tuner.search.keys import format_assignments
 
 
-def _find_exhausting_windows(
-    plan: Plan, settings: Settings, silent: ContactTable, actual: ContactTable, link: int
-) -> Iterator[tuple[int, int, int]]:
-    """Yield the `silent` row, start and end of the times from which every retry on `link` is lost.
-
-    Timers are suspended between contacts, and each silent part of a pass takes at least one retry.
-    """
-    node, peer = plan.link_source.item(link), plan.link_destination.item(link)
-    parameters = HopParameters(plan, settings, node, peer)
-    actual_starts = actual.start[actual.offsets[link] : actual.offsets[link + 1]]
-    recovery_index, retry_count = -1, 0
-    for row in reversed(range(*silent.offsets[link : link + 2])):
-        start, end = silent.start.item(row), silent.end.item(row)
-        if recovery_index != (index := int(actual_starts.searchsorted(end))):
-            recovery_index, retry_count = index, max(MIN_RETRIES, parameters.max_retries)
-        timeout = max(1, 2 * (silent.delay.item(row) + parameters.margin))
-        if start < (last := end - retry_count * timeout):
-            yield row, start, last
-        retry_count = max(0, retry_count - -((start - end) // timeout))
-
-
-def list_cancelling_outages(
-    plan: Plan, actual: ContactTable, run_config: RunConfig
-) -> list[CancellingOutage]:
-    """`plan` and `actual` lack the waits that `run_config` adds to each delay."""
-    for crash in run_config.crashes:
+def build_session_contacts(
+    plan: Plan, actual: ContactTable, crashes: list[Crash]
+) -> SessionContacts:
+    for crash in crashes:
         links = np.flatnonzero(plan.link_destination == crash.node).tolist()
         downtime = LinkFault(links, crash.time, crash.time + crash.downtime, outage=True)
         actual = apply_fault(actual, downtime)
-    silent = find_passes(subtract_contacts(plan.contacts, actual))
-    waits = run_config.plan.contacts.delay - plan.contacts.delay
-    outages = []
-    for link in np.unique(silent.link).tolist():
-        node, peer = plan.link_source.item(link), plan.link_destination.item(link)
-        # A block that starts this much earlier ends in the outage.
-        wait = int(waits[plan.contacts.link == link].max())
-        # Without its reports, an incomplete block of the opposite direction is cancelled too.
-        has_loss = actual.loss[np.isin(actual.link, plan.find_links(peer, node))].any()
-        for row, start, end in _find_exhausting_windows(
-            plan, run_config.settings, silent, actual, link
+    return SessionContacts(plan.contacts, actual)
+
+
+def _find_excess_delays(plan: Plan, table: ContactTable) -> dict[tuple[int, int], int]:
+    """Return the most by which each hop of `table` exceeds its planned delay, if it does."""
+    planned, excesses = plan.contacts, dict[tuple[int, int], int]()
+    parts, rows = clip_to_windows(table, planned.offsets, planned.start, planned.end)
+    link_excesses = np.zeros_like(plan.link_source)
+    np.maximum.at(link_excesses, parts.link, parts.delay - planned.delay[rows])
+    for link in np.flatnonzero(link_excesses).tolist():
+        hop = plan.link_source.item(link), plan.link_destination.item(link)
+        excesses[hop] = max(excesses.get(hop, 0), link_excesses.item(link))
+    return excesses
+
+
+def derive_margins(plan: Plan, measured: ContactTable, settings: Settings) -> list[Change]:
+    """Return the margins with which ION's timers cover the `measured` light times."""
+    excesses, values = _find_excess_delays(plan, measured), dict[str, int]()
+    for node, peer in sorted({*excesses, *(hop[::-1] for hop in excesses)}):
+        excess = (excesses.get((node, peer), 0) + excesses.get((peer, node), 0)) / 2
+        if (
+            plan.find_links(node, peer)
+            and excess > HopParameters(plan, settings, node, peer).margin
         ):
-            outages.append(CancellingOutage(node, peer, start - wait, end))
-            if has_loss:
-                outages.append(CancellingOutage(peer, node, start - silent.delay.item(row), end))
-    return outages
+            margin = settings.timers.margin + math.ceil(excess / SECOND) * SECOND
+            values[plan.format_hop(node, peer)] = margin
+    reason = "ION's timers follow the planned light time, and the measured one is longer"
+    return [Change(reason, format_assignments(plan, "hops", "margin", values))] if values else []
+
+
+def describe_cancellation(run_config: RunConfig, session: CancelledSession) -> str:
+    """Name the outage, the light time or the segment loss for which ION cancels `session`."""
+    plan, contacts = run_config.plan, run_config.session_contacts
+    assert contacts is not None
+    node, peer = session.node, session.peer
+    links = [*plan.find_links(node, peer), *plan.find_links(peer, node)]
+
+    def select_overlaps(table: ContactTable) -> ContactTable:
+        is_overlap = (table.start < session.end) & (table.end > session.start)
+        return select_rows(table, np.flatnonzero(is_overlap & np.isin(table.link, links)))
+
+    def describe_row(table: ContactTable, row: np.intp) -> str:
+        link, start = table.link[row], int(table.start[row]) // SECOND * SECOND
+        hop = plan.format_hop(plan.link_source[link], plan.link_destination[link])
+        return f"{hop} at about {describe_plan_time(plan, start)}"
+
+    silent = select_overlaps(subtract_contacts(contacts.planned, contacts.actual))
+    actual, duration = select_overlaps(contacts.actual), session.end - session.start
+    excesses = _find_excess_delays(replace(plan, contacts=contacts.planned), actual)
+    excess = sum(excesses.values())
+    silent_times = np.minimum(silent.end, session.end) - np.maximum(silent.start, session.start)
+    if excess > max(silent_times.max(initial=0), duration * actual.loss.max(initial=0)):
+        cause = f"the round trip of {plan.format_hop(node, peer)} is {describe_duration(excess)} "
+        cause += "longer than planned, and"
+        advice = "Put the actual light time in the planned contacts."
+    elif len(silent_times) and silent_times.max() >= duration * actual.loss.max(initial=0) / 2:
+        cause = f"an outage of {describe_row(silent, silent_times.argmax())}"
+        advice = "If the outage is known in advance, remove that time from the planned contacts."
+    else:
+        cause = f"a segment loss of {actual.loss.max():.0%} on "
+        cause += describe_row(actual, actual.loss.argmax())
+        advice = "Raise that hop's max_retries, or remove that time from the planned contacts."
+    return (
+        f"NOT met: {cause} outlasts ION's retries. ION cancels the LTP sessions in it, and loses "
+        f"their anonymous bundles. {advice}"
+    )

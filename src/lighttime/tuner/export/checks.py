@@ -1,24 +1,18 @@
 """What a program can do worse than its trials, checked after the search."""
 
-import time
 from collections import Counter
 from dataclasses import replace
-from itertools import chain
 from typing import Final
 
-import numpy as np
-
-from lighttime.plan.constants import SECOND
 from lighttime.plan.fragments import get_base_bundle_size
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, format_count, format_size
-from lighttime.replay.runner import OutOfTimeError
+from lighttime.replay.runner import Observer, OutOfTimeError
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.worker import Trial, build_trial_model, list_trials
-from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS
+from lighttime.tuner.export.cancellations import describe_cancellation
 from lighttime.tuner.export.hdtn_pipeline import HdtnPipelineModel
 from lighttime.tuner.export.ion import find_max_ion_bundle_size
 from lighttime.tuner.export.ion_routes import IonRoutingModel
@@ -29,7 +23,7 @@ from lighttime.tuner.export.storage import (
     derive_budgets,
     describe_overflows,
     estimate_peaks,
-    estimate_sample_peaks,
+    list_failed_peaks,
 )
 from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.diagnosis import replace_unverified_remedy
@@ -57,10 +51,7 @@ _ROUTING_FAILURES: Final = {
     ),
 }
 _LABEL: Final = "Checking the export"
-
-
-def _extend_deadline(deadline: float) -> float:
-    return max(deadline, time.monotonic() + MIN_CONFIRMATION_SECONDS)
+_ROUTING_LABEL: Final = "Checking the export's routes"
 
 
 def _describe_scope(sample: Sample, options: TuningOptions) -> str:
@@ -98,18 +89,21 @@ def _replay_required(
     return refusals
 
 
-def _describe_routing_misses(model: SampleModel, settings: Settings, deadline: float) -> list[str]:
+def _describe_routing_misses(
+    model: SampleModel, settings: Settings, deadline: float, observer: Observer
+) -> list[str]:
     """Raises `TimeoutError` if a model does not finish."""
     plan, target = model.scenario.plan, get_target(model)
     export = ExportModel(plan, settings)
     misses: Counter[tuple[int, int]] = Counter()
-    for timing in TIMINGS:
+    for index, timing in enumerate(TIMINGS):
+        observer.show_progress(_ROUTING_LABEL, index, len(TIMINGS))
         queues = (
             IonRoutingModel(export.plan, export.bundles, timing)
             if target == "ion"
             else HdtnPipelineModel(export, timing)
         )
-        if misses := queues.count_misses(_extend_deadline(deadline)):
+        if misses := queues.count_misses(deadline):
             break
     subject, reason = _ROUTING_FAILURES[target]
     if timing != TIMINGS[0]:
@@ -143,21 +137,18 @@ def _describe_slow_links(
 
 
 def _describe_cancellations(model: SampleModel, result: TuningResult) -> list[str]:
-    """Name the first outage in the first failed sample that makes ION cancel sessions."""
-    samples = result.validation.failed_samples if result.validation and result.has_misses else []
-    if not samples:
-        return []
-    run_config = build_target_config(
-        model.build_scenario(samples[0]), result.settings, get_target(model)
-    )
-    plan, outages = run_config.plan, run_config.cancelling_outages
-    return [
-        f"NOT met: an outage of {plan.format_hop(outage.node, outage.peer)} at about "
-        f"{describe_plan_time(plan, max(0, outage.start) // SECOND * SECOND)} outlasts ION's "
-        "retries. ION cancels the LTP sessions in it, and loses their anonymous bundles. If the "
-        "outage is known in advance, remove that time from the planned contacts."
-        for outage in sorted(outages, key=lambda item: item.start)[:1]
-    ]
+    """Name the cause of the first session that ION cancels, in the first sample that has one."""
+    validation, confirmation = result.validation, result.confirmation
+    sessions = [(model.own_sample, confirmation.first_cancellation)] if confirmation else []
+    if validation and validation.has_failed:
+        cancellations = (outcome.first_cancellation for outcome in validation.outcomes)
+        sessions += zip(validation.samples, cancellations, strict=False)
+    for sample, session in sessions:
+        if session:
+            scenario = model.build_scenario(sample)
+            run_config = build_target_config(scenario, result.settings, get_target(model))
+            return [describe_cancellation(run_config, session)]
+    return []
 
 
 def _describe_split_passes(model: SampleModel, settings: Settings) -> list[str]:
@@ -186,14 +177,14 @@ def _check_remedy(
     """Return the refusals of the scenario of `remedy`, whose variants have been validated."""
     trials = _list_required_trials(losses, settings, remedy.changes)
     model, settings = build_trial_model(losses.runner.model, trials[0]), trials[0].settings
-    peaks = {"": estimate_sample_peaks(remedy.validation)}
+    peaks = {"": list_failed_peaks(remedy.validation)}
     _replay_required(losses, options, trials, peaks)
     plan = resolve_plan(stated.plan, stated.settings)
     return [
         *_describe_slow_links(model, settings, remedy.validation),
         *_describe_split_passes(model, settings),
         *describe_overflows(plan, peaks, get_target(model).upper()),
-    ] or _describe_routing_misses(model, settings, losses.runner.deadline)
+    ] or _describe_routing_misses(model, settings, losses.runner.deadline, losses.runner.observer)
 
 
 def check_target_remedies(
@@ -202,7 +193,6 @@ def check_target_remedies(
     """Withdraw the verification of each remedy with which the program misses a requirement."""
     if not (diagnosis := result.diagnosis):
         return
-    losses.runner.deadline = _extend_deadline(losses.runner.deadline)
     for index, remedy in enumerate(diagnosis.requests):
         try:
             refusals = _check_remedy(stated, losses, options, result.settings, remedy)
@@ -219,6 +209,7 @@ def check_target_result(
     options: TuningOptions,
     result: TuningResult,
     deadline: float,
+    observer: Observer,
 ) -> None:
     """Add to `result` the requirements that the program misses, and a budget for every node.
 
@@ -231,10 +222,9 @@ def check_target_result(
     result.refusals += _describe_split_passes(model, settings)
     peaks = {"": estimate_peaks(model.scenario.plan, result)}
     try:
-        if not result.has_misses:
-            result.refusals += _describe_routing_misses(model, settings, deadline)
+        if not (result.has_misses or result.is_incomplete):
+            result.refusals += _describe_routing_misses(model, settings, deadline, observer)
         if losses and result.confirmation:
-            losses.runner.deadline = _extend_deadline(deadline)
             trials = _list_required_trials(losses, settings)
             refusals = _replay_required(losses, options, trials, peaks)
             result.refusals += [] if result.has_misses else refusals
@@ -245,8 +235,9 @@ def check_target_result(
     result.refusals += describe_overflows(plan, peaks, options.target.upper())
     if len(result.refusals) > refusal_count:
         result.tolerance = []  # it holds only in the trials
-    max_peaks = np.array([*chain(*peaks.values())], dtype=np.float64).max(axis=0)
-    change = derive_budgets(plan, result, max_peaks, options.margin)
+    change = derive_budgets(plan, result, peaks, options.margin)
     changes = FixedKeys(plan, options.fixed_keys).filter_changes([change])
+    unfixed = {text for item in changes for text in item.assignments}
+    result.export_assignments = [text for text in change.assignments if text not in unfixed]
     result.starting_settings = stated.settings
     result.set_changes([*result.changes, *map(MeasuredChange, changes)])

@@ -405,4 +405,5 @@ def export_hdtn(model: ExportModel) -> Export:
     files |= build_overlay(
         model, files, _format_documents(redirected), ports_file, _STARTUP_SECONDS
     )
+    plan_losses = model.plan_losses + plan_losses
     return Export(files, [*COMMON_LOSSES, *_LOSSES, _describe_capacities(model)], plan_losses)

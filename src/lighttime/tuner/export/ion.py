@@ -11,6 +11,7 @@ from lighttime.plan.cursor import compute_volume
 from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR, get_base_bundle_size
 from lighttime.plan.model import Flow, Plan
 from lighttime.plan.settings import Settings
+from lighttime.replay.cancellations import MIN_ION_RETRIES
 from lighttime.scenario.contact_list import Contact, list_table_contacts
 from lighttime.scenario.formats.export import merge_adjacent_contacts, reduce_for_flight_software
 from lighttime.scenario.formats.ion import format_ion
@@ -56,7 +57,6 @@ _MIN_SDR_WORKING_MEMORY: Final = 4_000_000
 # block from the first, and skips the command for the second, which later versions require.
 _MAX_SEGMENT_LOSS_RATE: Final = 0.99
 _MAX_REPAIR_ROUND_COUNT: Final = 256
-MIN_RETRIES: Final = 3
 _MIN_SEGMENT_SIZE: Final = (
     600  # above the 560 B of a block that ION keeps in its heap, and a header
 )
@@ -116,8 +116,8 @@ _LOSSES: Final = [
     "block. The trials added the longest such wait to every hop.",
     "Routing: ION finds only one route per contact of the first hop, and does not avoid silent "
     "neighbors. A model of that search checked the planned contacts only.",
-    "Anonymous bundles: ION loses those of a cancelled LTP session, such as in a silent outage. "
-    "The trials counted them as undelivered.",
+    "Anonymous bundles: ION loses those of a cancelled LTP session, such as in a silent outage or "
+    "a deep fade. The trials counted them as undelivered.",
 ]
 
 
@@ -203,7 +203,7 @@ def _format_commands(
             f"{settings.ltp.segment_size} {span.block_size} {aggregation_seconds} "
             f"'udplso {HOST}:{port}' "
             f"{max(1, queue_seconds - own_queue_seconds)}",
-            f"m span {peer} maxretries {max(MIN_RETRIES, span.max_retries)}",
+            f"m span {peer} maxretries {max(MIN_ION_RETRIES, span.max_retries)}",
         ]
         bundle += [f"a outduct ltp {peer} ltpclo", f"a plan ipn:{peer}.0"]
         bundle.append(f"a planduct ipn:{peer}.0 ltp {peer}")
@@ -285,7 +285,7 @@ def export_ion(model: ExportModel) -> Export:
     plan = model.plan
     epoch = plan.start_unix_time if plan.has_epoch else None
     contacts = replace(list_table_contacts(plan, plan.contacts), epoch=epoch)
-    plan_losses: list[str] = []
+    plan_losses = [*model.plan_losses]
     contacts = reduce_for_flight_software(contacts, plan.nodes, plan_losses)
     contacts = merge_adjacent_contacts(contacts)
     text, format_losses = format_ion(contacts, plan.nodes)

@@ -18,7 +18,7 @@ from lighttime.scenario.resolve import resolve_plan
 from lighttime.solvers.derived_hops import count_attempts
 from lighttime.solvers.derived_profiles import HopProfile, build_hop_profiles
 from lighttime.tuner.export.bundles import BundleMix, build_bundle_mix
-from lighttime.tuner.export.restrictions import remove_storage_limits
+from lighttime.tuner.export.restrictions import remove_parallel_contacts, remove_storage_limits
 
 HOST: Final = "127.0.0.1"
 FLOWS_NAME: Final = "flows.csv"
@@ -90,6 +90,11 @@ class ExportModel:
     """
 
     def __init__(self, plan: Plan, settings: Settings, trial_plan: Plan | None = None) -> None:
+        contact_count, plan = len(plan.contacts.start), remove_parallel_contacts(plan)
+        count = contact_count - len(plan.contacts.start)
+        self.plan_losses = [
+            f"{count} contacts that overlap a larger one on a parallel link"
+        ] * bool(count)
         self.plan = resolve_plan(plan, settings)
         self.trial_priorities = [flow.priority for flow in (trial_plan or plan).flows]
         self.settings = settings

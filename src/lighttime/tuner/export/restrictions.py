@@ -14,7 +14,6 @@ from lighttime.scenario.formats.export import find_dominant_rows
 from lighttime.scenario.intervals import select_rows
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.scenario.usable_time import change_schedule
 from lighttime.tuner.export.ion_priorities import assign_deadline_priorities
 
 
@@ -23,11 +22,17 @@ def remove_storage_limits(plan: Plan) -> Plan:
     return replace(plan, nodes=nodes)
 
 
-def _remove_parallel_contacts(scenario: Scenario) -> Scenario:
-    plan, table = scenario.plan, scenario.plan.contacts
+def remove_parallel_contacts(plan: Plan) -> Plan:
+    """Keep the larger of two usable contacts that overlap on a hop.
+
+    The schedule remains, so no other pass gets the antenna of a removed contact.
+    """
+    table, hop_keys = plan.contacts, plan.link_source * len(plan.nodes) + plan.link_destination
+    if np.diff(hop_keys).all():
+        return plan
     table_rows = np.argsort(table.start, kind="stable")  # the order of `list_table_contacts`
     kept_rows = table_rows[find_dominant_rows(list_table_contacts(plan, table))]
-    return replace(scenario, plan=replace(plan, contacts=select_rows(table, np.sort(kept_rows))))
+    return replace(plan, contacts=select_rows(table, np.sort(kept_rows)))
 
 
 def _remove_branches(scenario: Scenario) -> Scenario:
@@ -66,8 +71,8 @@ def restrict_scenario(scenario: Scenario, has_priorities: bool) -> Scenario:
 
     Its stores are unlimited, because neither program holds bundles back for a full neighbor.
     """
-    scenario = change_schedule(_remove_branches(scenario), _remove_parallel_contacts)
-    plan = remove_storage_limits(scenario.plan)
+    scenario = _remove_branches(scenario)
+    plan = remove_storage_limits(remove_parallel_contacts(scenario.plan))
     plan = replace(
         plan,
         nodes=[structs.replace(node, transit=True) for node in plan.nodes],

@@ -1,12 +1,13 @@
 """Storage budgets for a program without back-pressure, from replays with unlimited stores."""
 
+from itertools import chain
 from typing import Final
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from lighttime.plan.constants import UNLIMITED
-from lighttime.plan.model import FloatArray, Plan
+from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_size
 from lighttime.scenario.changes import Change
 from lighttime.scenario.resolve import resolve_plan
@@ -15,24 +16,23 @@ from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.derived_hops import round_up_significant
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.keys import format_assignments
-from lighttime.tuner.search.validation import SAMPLES_PER_TOLERATED_FAILURE, Validation
+from lighttime.tuner.search.validation import Validation
 
 _LOST_PASS_FACTOR: Final = 2
 
 ScopedPeaks = dict[str, list[ArrayLike]]  # the nodes' peaks in replays, by a text that names them
 
 
-def estimate_sample_peaks(validation: Validation | None) -> list[ArrayLike]:
-    """Return the nodes' peaks, apart from the share of samples that validation tolerates."""
-    if not (validation and validation.outcomes):
+def list_failed_peaks(validation: Validation | None) -> list[ArrayLike]:
+    """Return the nodes' peaks in each sample, unless `validation` tolerates their overflows."""
+    if not (validation and validation.has_failed):
         return []
-    samples = [outcome.peak_storage for outcome in validation.outcomes]
-    return [np.quantile(samples, 1 - 1 / SAMPLES_PER_TOLERATED_FAILURE, 0, method="inverted_cdf")]
+    return [outcome.peak_storage for outcome in validation.outcomes]
 
 
 def estimate_peaks(plan: Plan, result: TuningResult) -> list[ArrayLike]:
-    """Return the nodes' peaks in the validation, and in the confirming run or else the forecast."""
-    peaks = estimate_sample_peaks(result.validation)
+    """Return the nodes' peaks in a failed validation, and in the confirming run or forecast."""
+    peaks = list_failed_peaks(result.validation)
     if result.confirmation:
         return [*peaks, [node.peak_storage_bytes for node in result.confirmation.summary.nodes]]
     plan = resolve_plan(plan, result.settings)
@@ -55,8 +55,13 @@ def describe_overflows(plan: Plan, peaks: ScopedPeaks, program: str) -> list[str
     return list(lines.values())
 
 
-def derive_budgets(plan: Plan, result: TuningResult, peaks: FloatArray, margin: float) -> Change:
-    """Return a finite budget for each node of `plan` that has none."""
+def derive_budgets(
+    plan: Plan, result: TuningResult, scoped_peaks: ScopedPeaks, margin: float
+) -> Change:
+    """Return a finite budget for each node of `plan` that has none, which no sample exceeds."""
+    outcomes = result.validation.outcomes if result.validation else []
+    rows = [*chain(*scoped_peaks.values()), *(outcome.peak_storage for outcome in outcomes)]
+    peaks = np.array(rows, dtype=np.float64).max(axis=0)
     needs = np.maximum(peaks, compute_min_storage(plan, result.settings, peaks))
     budgets = {
         node.name: round_up_significant(need * (1 + margin) * _LOST_PASS_FACTOR)

@@ -7,11 +7,11 @@ from typing import Final
 
 import msgspec
 
-from lighttime.analysis.formatting import format_time
+from lighttime.analysis.formatting import format_time, join_names
 from lighttime.analysis.report.page import render_page
 from lighttime.analysis.text_table import escape_controls
 from lighttime.plan.settings import Settings
-from lighttime.plan.settings_file import format_settings
+from lighttime.plan.settings_file import format_settings, load_settings
 from lighttime.replay.log import archive_outputs, is_input_directory
 from lighttime.scenario.changed_files import (
     REQUEST_NAME,
@@ -38,6 +38,7 @@ from lighttime.tuner.output.text import (
     list_verdicts,
 )
 from lighttime.tuner.remedies.diagnosis import Diagnosis
+from lighttime.tuner.remedies.later_settings import list_later_settings
 from lighttime.tuner.remedies.sizes import Remedy
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.targets import TARGET_MODELS, Target
@@ -107,14 +108,25 @@ def write_outputs(
         )
     header = "\n".join([f"Tuned for {scenario.name}.", *list_verdicts(result), *result.notes])
     if target in _EXPORTERS:
+        settings = load_settings(assignments=result.export_assignments, base=result.settings)
         restricted = restrict_scenario(
-            replace(scenario, settings=result.settings), TARGET_MODELS[target].has_priorities
+            replace(scenario, settings=settings), TARGET_MODELS[target].has_priorities
         )
         trial_plan = resolve_plan(restricted.plan, restricted.settings)
-        export = _EXPORTERS[target](ExportModel(scenario.plan, result.settings, trial_plan))
+        export = _EXPORTERS[target](ExportModel(scenario.plan, settings, trial_plan))
         write_files(directory / target, export.files)
         result.notes.append(f"The export in {directory / target} loses:")
         result.notes += [f"- {loss}" for loss in export.losses]
+        if later_settings := list_later_settings(scenario):
+            result.notes.append(
+                f"- Later settings: {join_names(later_settings)}. The export and its trials keep "
+                "the first settings to the plan's end."
+            )
+        if result.export_assignments:
+            result.notes.append(
+                "- Unlimited storage, although --fix pins it: the export has "
+                f"{join_names(result.export_assignments)}."
+            )
         result.notes += [f"- Contact plan: {loss}." for loss in export.plan_losses]
     comments = {key: f"{reason}." for key, reason in result.reasons.items()}
     files = {

@@ -55,12 +55,17 @@ def _create_change(scenario: Scenario, edits: Iterable[SettingEdit], group: str)
     return Change(join_names(details), group=group, details=details, setting_edits=tuple(edits))
 
 
-def describe_overrides(scenario: Scenario) -> list[str]:
-    """Return a sentence that names the settings of the changes of `scenario`, if any."""
-    texts = [
+def list_later_settings(scenario: Scenario) -> list[str]:
+    """Name each key that a change of `scenario` assigns, with that change."""
+    return [
         f"{key} from {describe_change_entry(scenario, time)} on"
         for time, key, _ in _list_omissions(scenario)
     ]
+
+
+def describe_overrides(scenario: Scenario) -> list[str]:
+    """Return a sentence that names the settings of the changes of `scenario`, if any."""
+    texts = list_later_settings(scenario)
     return [f"No settings file changes {join_names(texts)}."] * bool(texts)
 
 

@@ -7,27 +7,32 @@ from typing import Final, Literal
 import numpy as np
 from msgspec import structs
 
+from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.fragments import BASE_BUNDLE_SIZE, get_base_bundle_size
 from lighttime.plan.model import ContactTable, FloatArray, Plan
 from lighttime.plan.settings import Settings
+from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import format_size
+from lighttime.protocol.ltp.parameters import HopParameters
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_contacts
 from lighttime.scenario.run_config import RunConfig
 from lighttime.solvers.derived_hops import MIN_SESSIONS, round_up_significant
+from lighttime.solvers.derived_profiles import build_hop_profiles
 from lighttime.tuner.export.bundles import build_bundle_mix
-from lighttime.tuner.export.cancellations import list_cancelling_outages
+from lighttime.tuner.export.cancellations import build_session_contacts, derive_margins
 from lighttime.tuner.export.hdtn import check_hdtn_input
 from lighttime.tuner.export.ion import check_ion_input, find_max_ion_bundle_size
 from lighttime.tuner.export.link_timing import clip_hdtn_passes, clip_ion_passes, model_ion_contacts
 from lighttime.tuner.export.model import compute_window_size
-from lighttime.tuner.export.restrictions import merge_queues
-from lighttime.tuner.search.keys import format_assignments
+from lighttime.tuner.export.restrictions import merge_queues, remove_parallel_contacts
+from lighttime.tuner.search.keys import FixedKeys, format_assignments, list_effective_values
 from lighttime.tuner.search.proposals import HopClasses
 
 Target = Literal["lighttime", "ion", "hdtn"]
+_MAX_SESSION_COUNT: Final = 1_000_000  # of a pinned value; ION then takes 8 GB per span
 
 
 @dataclass(frozen=True)
@@ -138,7 +143,9 @@ def build_target_config(
         scenario = merge_queues(replace(scenario, settings=settings))
         settings = scenario.settings
     settings = structs.replace(settings, max_bundle_size=get_base_bundle_size(settings))
-    plan = scenario.plan
+    # A remedy recomputes the usable time from the schedule, which has the parallel contacts.
+    plan = remove_parallel_contacts(scenario.plan)
+    scenario = replace(scenario, plan=plan)
     actual, _ = resolve_unannounced_contacts(scenario, settings, target)
     planned, carried = (
         model.model_contacts(plan, settings, item) for item in (plan.contacts, actual)
@@ -151,14 +158,49 @@ def build_target_config(
         radio=radio,
         contact_inputs=None,  # they do not give these contacts
         actual=clip_to_windows(carried, radio.offsets, radio.start, radio.end)[0],
-        cancelling_outages=list_cancelling_outages(plan, actual, run_config)
+        session_contacts=build_session_contacts(plan, actual, run_config.crashes)
         if target == "ion"
-        else [],
+        else None,
     )
 
 
-def list_target_changes(plan: Plan, settings: Settings, target: Target) -> list[Change]:
-    """Return the changes after which the program `target` can run `settings`."""
+def check_fixed_values(
+    plan: Plan, settings: Settings, target: Target, fixed_keys: FixedKeys
+) -> list[str]:
+    """Return a problem for each pinned value of `settings` that `target` cannot have."""
+    model, problems = TARGET_MODELS[target], []
+    modeled = change_settings(settings, [Change("", model.assignments)])
+    for key, _ in map(split_assignment, model.assignments):
+        (value,), (expected,) = (
+            list_effective_values(plan, item, key) for item in (settings, modeled)
+        )
+        is_exported = (target, key) == ("ion", "ltp.aggregation_time")
+        is_exported &= settings.ltp.aggregation_time >= modeled.ltp.aggregation_time
+        if value != expected and fixed_keys.is_fixed(key) and not is_exported:
+            problems.append(
+                f"--fix pins {key} at {value}, but {target.upper()} works as with {expected}; set "
+                "that value, or do not fix the key"
+            )
+    for hop in build_hop_profiles(plan):
+        count = HopParameters(plan, settings, hop.source, hop.destination).max_sessions
+        if count > _MAX_SESSION_COUNT and fixed_keys.is_fixed(f"hops.{hop.name}.max_sessions"):
+            problem = (
+                f"--fix pins max_sessions of {hop.name} at "
+                f"{'unlimited' if count >= UNLIMITED else count}, but {target.upper()} allocates "
+                f"memory for each session; set ltp.max_sessions to at most {_MAX_SESSION_COUNT:,}, "
+                "or do not fix the key"
+            )
+            return [*problems, problem]
+    return problems
+
+
+def list_target_changes(
+    plan: Plan, settings: Settings, target: Target, planned: ContactTable | None = None
+) -> list[Change]:
+    """Return the changes after which the program `target` can run `settings`.
+
+    If `plan` has measured values, `planned` are the contacts that the export has.
+    """
     model = TARGET_MODELS[target]
     assignments = list(model.assignments)
     for assignment in model.assignments:
@@ -176,6 +218,8 @@ def list_target_changes(plan: Plan, settings: Settings, target: Target) -> list[
     ):
         reason = f"A bundle size that the exported memory limits of {target.upper()} support"
         changes.append(Change(reason, (f"max_bundle_size={format_size(BASE_BUNDLE_SIZE)}",)))
+    if target == "ion" and planned:
+        changes += derive_margins(replace(plan, contacts=planned), plan.contacts, settings)
     hops = HopClasses(plan, change_settings(settings, changes))
     changes += [hops.derive_change(*item) for item in model.hop_scales.items()]
     settings = change_settings(settings, changes)

@@ -2,8 +2,9 @@
 
 import contextlib
 import math
+import operator
 from bisect import bisect_left
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import takewhile
 from typing import Final
 
@@ -11,6 +12,7 @@ from lighttime.replay.outcome import Outcome
 from lighttime.replay.runner import OutOfTimeError, TrialRunner
 from lighttime.replay.samples import Sample
 from lighttime.replay.worker import Trial
+from lighttime.tuner.trials.target_samples import get_budgets
 
 VALIDATION_SAMPLE_COUNT: Final = 100
 SAMPLES_PER_TOLERATED_FAILURE: Final = 30
@@ -39,6 +41,10 @@ class Validation:
     samples: list[Sample]
     outcomes: list[Outcome]
     permits_late: bool = False
+    budgets: tuple[int, ...] = ()  # by node, for a target; a sample with a higher peak fails
+
+    def _has_overflow(self, outcome: Outcome) -> bool:
+        return any(map(operator.gt, outcome.peak_storage, self.budgets))
 
     @property
     def finished_count(self) -> int:
@@ -55,6 +61,7 @@ class Validation:
             sample
             for sample, outcome in pairs
             if not (outcome.is_complete if self.permits_late else outcome.is_on_time)
+            or self._has_overflow(outcome)
         ]
 
     def _split_kinds(self) -> list["Validation"]:
@@ -65,6 +72,7 @@ class Validation:
                 [sample for sample in self.samples if sample.is_recorded == is_recorded],
                 [outcome for sample, outcome in pairs if sample.is_recorded == is_recorded],
                 self.permits_late,
+                self.budgets,
             )
             for is_recorded in dict.fromkeys(sample.is_recorded for sample in self.samples)
         ] or [self]
@@ -106,6 +114,7 @@ class Validation:
         worse = self._select_worse_kind()
         count, failure_count = worse.finished_count, len(worse.failed_samples)
         delivery = "everything" if self.permits_late else "everything on time"
+        delivery += " within the storage budgets" * any(map(self._has_overflow, self.outcomes))
         if not count:
             return (
                 "no unseen sample finished within the budget, so the chance of a miss is unknown."
@@ -132,8 +141,9 @@ def read_validation(
     samples = [trial.sample for trial in trials]
     finished = takewhile(bool, (runner.get_result(trial).outcome for trial in trials))
     outcomes = list(filter(None, finished))
-    first_batch = Validation(samples, outcomes[:FIRST_BATCH_COUNT], permits_late)
-    return first_batch if first_batch.has_failed else Validation(samples, outcomes, permits_late)
+    validation = Validation(samples, outcomes, permits_late, get_budgets(runner.model))
+    first_batch = replace(validation, outcomes=outcomes[:FIRST_BATCH_COUNT])
+    return first_batch if first_batch.has_failed else validation
 
 
 def validate_trials(

@@ -16,6 +16,7 @@ from lighttime.tuner.search.targets import TARGET_MODELS, Target, build_target_c
 @dataclass(frozen=True)
 class TargetSampleModel(SampleModel):
     target: Target = "lighttime"
+    budgets: tuple[int, ...] = ()  # by node: the stated storage, which the trials do not enforce
 
     def resolve_scenario(
         self,
@@ -35,6 +36,10 @@ class TargetSampleModel(SampleModel):
 
 def get_target(model: SampleModel) -> Target:
     return model.target if isinstance(model, TargetSampleModel) else "lighttime"
+
+
+def get_budgets(model: SampleModel) -> tuple[int, ...]:
+    return model.budgets if isinstance(model, TargetSampleModel) else ()
 
 
 def list_variant_trials(model: SampleModel, trials: list[Trial]) -> list[tuple[Trial, str]]:
