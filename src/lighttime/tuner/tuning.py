@@ -8,6 +8,7 @@ from typing import Final
 
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
+from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import parse_duration
@@ -79,10 +80,12 @@ def _build_model(
     return TargetSampleModel(**vars(model), target=options.target, budgets=budgets), findings
 
 
-def _derive_from_plan(model: SampleModel, options: TuningOptions, result: TuningResult) -> None:
+def _derive_from_plan(
+    model: SampleModel, uncut_plan: Plan, options: TuningOptions, result: TuningResult
+) -> None:
     """Make the changes that need no replay."""
     plan, settings, target = model.derivation_plan, result.settings, options.target
-    fixed_keys = FixedKeys(plan, options.fixed_keys)
+    fixed_keys = FixedKeys(plan, options.fixed_keys, uncut_plan)
     changes: list[Change] = []
     if target in TARGET_MODELS:
         changes = list_target_changes(plan, settings, target, model.scenario.plan.contacts)
@@ -107,7 +110,8 @@ def tune_scenario(
     options, observer = options or TuningOptions(), observer or Observer()
     directory = Path(output_directory)
     deadline = start_time + REPLAY_SHARE * options.budget_seconds
-    scenario = prepare_scenario(scenario, options.duration, "tune")
+    uncut = scenario if isinstance(scenario, Scenario) else load_scenario(scenario)
+    scenario = prepare_scenario(uncut, options.duration, "tune")
     base = scenario.settings
     settings = options.settings or base
     if not isinstance(settings, Settings):
@@ -117,17 +121,18 @@ def tune_scenario(
     if target_model := TARGET_MODELS.get(options.target):
         raise_problems(target_model.check_input(stated))
         scenario = restrict_scenario(stated, target_model.has_priorities)
-        pinned_keys = FixedKeys(scenario.plan, patterns)
+        pinned_keys = FixedKeys(scenario.plan, patterns, uncut.plan)
         raise_problems(check_fixed_values(scenario.plan, settings, options.target, pinned_keys))
         budgets = tuple(node.storage_bytes for node in resolve_plan(stated.plan, settings).nodes)
         patterns += target_model.fixed_keys
-    fixed_keys = FixedKeys(scenario.plan, patterns)
+    fixed_keys = FixedKeys(scenario.plan, patterns, uncut.plan)
     model, findings = _build_model(scenario, options, observer, budgets)
     result = TuningResult(scenario.settings, scenario.settings, findings)
     result.notes += describe_overrides(scenario)
+    result.duration = None if options.duration is None else str(options.duration)
     checks_deadline = deadline + MIN_CONFIRMATION_SECONDS  # one for all checks of an export
     with lock_output_directory(directory, "tune", OUTPUT_NAMES):
-        _derive_from_plan(model, options, result)
+        _derive_from_plan(model, uncut.plan, options, result)
         if not options.is_plan_only:
             confirm = partial(
                 run_confirmation,

@@ -1,0 +1,45 @@
+"""`tune --duration` names its scope, and respects the deadlines of the rows that it omits."""
+
+import json
+
+import pytest
+
+import lighttime
+from lighttime.plan.constants import HOUR
+from lighttime.plan.settings_file import load_settings
+from lighttime.scenario.changes import Change
+from lighttime.tuner.search.keys import FixedKeys
+from lighttime.tuner.search.proposals import DEADLINE_GROUP
+from lighttime.tuner.search.stages import SettingsSearch
+from lighttime.tuner.tuning import prepare_scenario
+from tests.support.station_plans import make_product, make_rows
+from tests.support.tuning import create_runner
+
+
+def build_scenario():
+    contacts = [
+        row for hour in (1, 2, 3, 30) for row in make_rows("orbiter", "moc", hour, hour + 0.1)
+    ]
+    products = [make_product("first", 0, "1 kB", "4 h"), make_product("last", 8, "1 kB", "100 h")]
+    rows = [row | {"flow": "images"} for row in products]
+    return lighttime.build_scenario(contacts, submissions=rows, end="200 h")
+
+
+@pytest.mark.parametrize("is_plan_only", [False, True])
+def test_sized_lifetime_is_not_below_a_later_deadline(tune, tmp_path, is_plan_only):
+    tune(build_scenario(), duration="1h", is_plan_only=is_plan_only)
+    assert load_settings(tmp_path / "sized.toml").flows["images"].lifetime == 100 * HOUR
+    for name in "sized.toml", "settings.toml", "report.txt", "report.html":
+        assert "of the first 1h" in (tmp_path / name).read_text()
+    assert json.loads((tmp_path / "tuning.json").read_text())["duration"] == "1h"
+
+
+def test_search_does_not_expire_a_later_row_before_its_deadline():
+    uncut = build_scenario()
+    scenario = prepare_scenario(uncut, "1h", "tune")
+    keys, settings = FixedKeys(scenario.plan, [], uncut.plan), scenario.settings
+    search = SettingsSearch(create_runner(scenario), settings, settings, keys)
+    changes = [
+        Change("", (f"flows.images.lifetime={hours} h",), DEADLINE_GROUP) for hours in (4, 100)
+    ]
+    assert search._filter_changes(changes) == changes[1:]
