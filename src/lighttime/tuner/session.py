@@ -92,7 +92,7 @@ class TuningSession:
             if not result.has_misses and self._options.target not in TARGET_MODELS:
                 self._size_settings(required)
             if changes := result.changes[len(self._required_changes) :]:
-                crashes = self._losses.find_shortest_fatal_crashes(result.settings)
+                crashes = self._losses.find_reported_crashes(result.settings)
                 result.downtime_costs = search.describe_stress_costs(
                     changes if crashes else [], crashes
                 )
