@@ -91,6 +91,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [reservations](reservations.md) | Reserved paths for sparse forecasts |
 | [resource-estimates](resource-estimates.md) | Estimates of memory and disk |
 | [retained-objects](retained-objects.md) | Retained objects, boxed integers and unread records |
+| [rollback-evidence](rollback-evidence.md) | Evidence of a rollback |
 | [route-search](route-search.md) | Route search and cache |
 | [routing-cost](routing-cost.md) | The cost of routing at 1,000 nodes |
 | [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |

@@ -6,9 +6,9 @@
 - **Cause:** The old nodes run while the next epoch is planned, and can add a mirror. The node knew only the planned mirrors and the spares,
   which exclude its own host and hosts with `voter_only`, and are empty in an epoch of two hosts.
 - **Fix:** Until its epoch has served, a node knows all hosts (`list_unplanned_mirror_hosts`), and asks those that a log names.
-- **Rejected on paper:** Ending the old nodes before the last inventory. The plan would be exact, but a proposal that then loses its
+  If an epoch omits a node's host and another one, the new mirror could be there. Its hosts are then deactivated, and read again, before the proposal.
+- **Rejected on paper:** Always ending the old nodes before the last inventory. The plan would be exact, but a proposal that then loses its
   vote or is refused would have stopped a sound run.
-- **Limit:** If the new mirror's host and the store's host are both left out of that epoch, the run still fails. `resume --hosts` with either continues it.
-- **Cost:** None.
-- **Test:** `tests/emulator/test_mirror_quorum.py`: `test_moved_node_asks_the_unplanned_mirror_on_its_own_host`; the model's rule "unplanned mirror".
-  Without it, `--mirror-changes --failover` reports `failure` in 3 of 600 schedules.
+- **Cost:** An epoch that omits two hosts reads the logs twice.
+- **Test:** `tests/emulator/test_mirror_quorum.py`: `test_moved_node_asks_the_unplanned_mirror_on_its_own_host`; the model's rules "unplanned mirror" and "omitted spare".
+  Without the first, `--mirror-changes --failover` reports `failure` in 3 of 600 schedules.

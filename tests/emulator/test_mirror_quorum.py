@@ -5,7 +5,7 @@ import shutil
 import signal
 import threading
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -16,7 +16,7 @@ from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.sessions import SessionClient
 from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.store.disk import DiskStore
-from lighttime.store.errors import FencedError, StoreError
+from lighttime.store.errors import DivergedError, FencedError, StoreError
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity
 from lighttime.store.ledger_archive import read_ledger_chunks
 from lighttime.store.quorum import ReplicaSelection
@@ -254,6 +254,17 @@ def test_moved_node_asks_the_unplanned_mirror_on_its_own_host(replicas, tmp_path
         replicas.workload.verify_recovery(store)
 
 
+def test_recovery_creates_no_mirror_on_a_host_that_no_log_names(replicas, tmp_path):
+    b, _, d = (host.address for host in replicas.hosts.values())
+    replicas.set_fault("b", "dead", True)
+    threading.Timer(1, replicas.set_fault, ("b", "dead", False)).start()
+    client = MirrorClient([b], KEY, "run", 0, 0, host="d", other_addresses=[b, d])
+    identity = ReplicaIdentity("run", 0, "d", 0)
+    with closing(DiskStore(tmp_path / "store", replicator=client, identity=identity)) as store:
+        store.recover()
+    assert not (tmp_path / "d" / "0").exists()
+
+
 def interrupt_recovery_at_the_spare(replicas, tmp_path, monkeypatch):
     def exit_process(selection, host, replica, add_replica=ReplicaSelection.add_replica):
         if host == "d":
@@ -314,3 +325,37 @@ def test_rebooted_store_does_not_wait_for_a_dead_spare(replicas, tmp_path):
     (tmp_path / "a.version").unlink()
     replicas.verify_recovery("a")
     replicas.set_fault("d", "dead", False)
+
+
+def test_last_commit_of_a_mirror_is_not_overwritten(replicas, tmp_path):
+    """No later frame records that it was confirmed."""
+    with replicas.open_new_store() as store:
+        replicas.set_fault("c", "dead", True)
+        shutil.copytree(tmp_path / "a", tmp_path / "restored")
+        replicas.workload.commit_record(store)
+    replicas.set_fault("c", "dead", False)
+    b, c, _ = (host.address for host in replicas.hosts.values())
+    for epoch, address in ((1, c), (2, b)):
+        client = MirrorClient([address], KEY, "run", 0, epoch, host="a")
+        identity = ReplicaIdentity("run", 0, "a", epoch)
+        store = DiskStore(
+            tmp_path / "restored", replicator=client, identity=identity, required_epoch=epoch - 1
+        )
+        with closing(store), pytest.raises(DivergedError) if address is b else nullcontext():
+            store.recover()
+    replicas.wait_for_mirrors("b")
+
+
+def test_change_of_members_reaches_a_mirror_only_after_the_store(replicas, monkeypatch):
+    def record_order(self, frame, enqueue_frame=link.MirrorLink.enqueue_frame):
+        if frame.members:
+            are_synced.append(self._replica.version.sequence >= frame.sequence)
+        enqueue_frame(self, frame)
+
+    are_synced = []
+    monkeypatch.setattr(link.MirrorLink, "enqueue_frame", record_order)
+    with replicas.open_new_store(replacement_timeout=1) as store:
+        replicas.set_fault("b", "dead", True)
+        wait_until(lambda: store._writer.is_counted("d"), "the spare is a member")
+    replicas.set_fault("b", "dead", False)
+    assert len(are_synced) > 2 and all(are_synced)

@@ -109,6 +109,18 @@ def test_recovered_frames_are_witnessed_before_the_node_uses_them(host, tmp_path
         assert read_witness(host) == store.get_servable_frame() != NO_FRAME
 
 
+def test_witness_records_no_frame_of_an_epoch_that_has_not_started(host, tmp_path):
+    with closing(host.create_witnessed_store(tmp_path / "store")) as store:
+        store.recover()
+        commit_record(store)
+    shutil.copytree(tmp_path / "store", tmp_path / "moved")
+    store = host.create_witnessed_store(tmp_path / "moved", 1, is_clock_running=lambda: False)
+    with closing(store):
+        store.recover()
+    with closing(host.create_witnessed_store(tmp_path / "store", 2)) as store:
+        assert store.recover().records.count(b"record") == 1
+
+
 def test_detected_rollback_outlasts_the_witness(host, tmp_path):
     def create_store(name):
         directory = tmp_path / name

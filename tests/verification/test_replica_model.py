@@ -53,9 +53,16 @@ RETURNED_MIRROR = (
     "run; stall_mirror b; back_up a; back_up c; stall_mirror d; restore a +0; restore c"
 )
 KILLED_RECOVERY = "run; pause_server b +0; pause_server c +0; boot a; kill_nodes a +0; unpause"
+CUT_OFF_WITNESS = "run; back_up a; partition b +0; restore a; resume run a; heal"
+LAGGING_MIRROR = "run; partition c; back_up a; crash b +0; heal +0; restore a; resume run ac"
+LISTED_COPY = (
+    "run; limit_requests 0; start_copy b; list_copy b; {}; pause run Accept; resume run b; "
+    "unlist_copy b; resume second abc; unpause"
+)
 # By rule: another one that protects its schedule too, and that its test therefore also disables.
 COVERING_RULES = {
     "retained version": "acknowledged sequence",
+    "replacement": "lost commit",
     "recorded term": "rejected term",
     "rejected term": "recorded term",
 }
@@ -143,14 +150,42 @@ SCHEDULES = {
         SPREAD_MIRRORS._replace(is_directory_local=False),
         "run; pause c Prepare +0; fail_over c bcd; stall_mirror d; stall_mirror c; unpause",
     ),
+    "omitted spare": (
+        WITH_SPARE._replace(is_directory_local=False),
+        "run; limit_requests 0; pause run Prepare +0; resume run bc; stall_mirror c; unpause",
+    ),
     "recorded term": (WITH_SPARE, f"{KILLED_RECOVERY}; stall_mirror b"),
     "rejected term": (WITH_SPARE, f"{KILLED_RECOVERY}; stall_mirror b"),
+    "late change of members": (
+        WITH_SPARE._replace(is_detached=True),
+        "run; pause_store a; stall_mirror c; partition b +0; kill_nodes a +0; unpause; "
+        "partition a c +0; resume run bd",
+    ),
+    "store's sync": (
+        TWO_DETACHED,
+        "run; limit_requests 0; back_up a; limit_requests 1; limit_requests 0 +0; crash b +0; "
+        "restore a; limit_requests 2; resume run a; resume run ab",
+    ),
+    "lost commit": (TWO_DETACHED, CUT_OFF_WITNESS),
+    "announced epoch": (
+        TWO_DETACHED,
+        "run; resume run a; back_up a; resume run acd; partition a +0; lose_directory run +0; "
+        "restore a; heal; resume second a",
+    ),
+    "directory stamp": (
+        TWO_HOSTS,
+        "run; back_up_directory run; crash a; fail_over run b; crash b +0; "
+        "restore_changed_files run +0; boot a +0; resume run a",
+    ),
+    "moved host": (TWO_DETACHED, LISTED_COPY.format("cut_link spare b")),
+    "running original": (TWO_DETACHED, LISTED_COPY.format("cut_link run b")),
+    "unstarted epoch": (
+        VOTER_DETACHED,
+        "run; crash a; pause b Prepare; resume run bc; crash b +0; boot a +0; resume run ac",
+    ),
     "current replica": (TWO_HOSTS, f"{OLD_EPOCH}; resume run a"),
     "newest replica": (TWO_HOSTS, "run; back_up a; restore a"),
-    "replacement": (
-        TWO_DETACHED,
-        "run; back_up a; partition b; restore a; pause a Accept; resume run a; heal; resume run ab",
-    ),
+    "replacement": (TWO_DETACHED, f"{CUT_OFF_WITNESS}; resume run ab"),
     "mirror's owner": (THREE_DETACHED, "run; partition a; resume run bc; heal +0; cut_link a c"),
     "fencing": (
         THREE_DETACHED,
@@ -192,7 +227,8 @@ def count_outcomes(schedules):
 def test_no_drawn_schedule_loses_or_repeats_a_bundle():
     outcomes = count_outcomes(map(draw_schedule, range(500)))
     assert outcomes["recovered"] > 250, outcomes
-    assert all(outcomes[key] for key in ("no majority", "insufficient disks", "limit")), outcomes
+    expected_outcomes = {"no majority", "insufficient disks", "limit", "detected"}
+    assert expected_outcomes <= outcomes.keys(), outcomes
 
 
 def test_no_drawn_group_restore_loses_a_witnessed_bundle():
@@ -284,16 +320,32 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
     ],
 )
 def test_witnessed_rollback_is_not_excused(configuration, text):
-    assert "limit" not in count_outcomes(list_schedules(configuration, text))
+    assert not {"limit", "detected"} & count_outcomes(list_schedules(configuration, text)).keys()
 
 
-def test_restore_during_a_resume_without_a_mirror_causes_no_violation():
-    """In some orders no witness is left, which is the stated limit."""
+@pytest.mark.parametrize(
+    ("configuration", "text"),
+    [
+        (TWO_DETACHED, CUT_OFF_WITNESS),
+        (THREE_HOSTS, LAGGING_MIRROR),
+        (
+            TWO_DETACHED,
+            "run; start_copy a; list_copy a; start_copy a; crash b; partition a; resume run a",
+        ),
+    ],
+)
+def test_witness_that_returns_reveals_a_rollback(configuration, text):
+    outcomes = count_outcomes(list_schedules(configuration, text))
+    assert outcomes["detected"] and not outcomes["limit"], outcomes
+
+
+def test_restore_during_a_resume_without_a_mirror_is_not_excused():
+    """In some orders, the final `resume` omits the only witness while that is down."""
     text = (
         "run; back_up a; crash a +0; erase_mirrors b x +0; pause a Read; restore a +0; "
         "resume run abc; unpause"
     )
-    assert count_outcomes(list_schedules(TWO_NODES, text))["insufficient disks"]
+    assert "limit" not in count_outcomes(list_schedules(TWO_NODES, text))
 
 
 @pytest.mark.parametrize(
@@ -302,11 +354,7 @@ def test_restore_during_a_resume_without_a_mirror_causes_no_violation():
         (TWO_HOSTS, "run; back_up a; restore a +0; erase b +0; resume run ab"),
         (TWO_HOSTS, "run; back_up a; back_up b; restore a +0; restore b"),
         (ONE_HOST, "run; back_up a; restore a; resume run a"),
-        (THREE_HOSTS, "run; partition c; back_up a; crash b +0; heal +0; restore a; resume run ac"),
-        (
-            TWO_DETACHED,
-            "run; start_copy a; list_copy a; start_copy a; crash b; partition a; resume run a",
-        ),
+        (THREE_HOSTS, f"{LAGGING_MIRROR}; erase b"),
         (
             VOTER_DETACHED,
             "run; back_up_directory run; resume run b; restore_directory run; erase b; "
@@ -335,7 +383,8 @@ def test_node_serves_without_one_of_its_mirrors(text):
 
 
 def test_restore_that_is_detected_after_an_epoch_was_planned_loses_nothing():
-    assert "limit" not in count_outcomes([draw_schedule(104244, has_failovers=True)])
+    outcomes = count_outcomes([draw_schedule(104244, has_failovers=True)])
+    assert not {"limit", "detected"} & outcomes.keys()
 
 
 @pytest.mark.parametrize("seed", [203528, 209610, 231862, 235197, 236755])
@@ -345,11 +394,9 @@ def test_rollback_that_no_disk_shows_is_no_violation(seed):
 
 def test_unreached_directory_of_a_sole_host_is_no_witness():
     text = (
-        "run +10/84; resume run a +11/96; back_up a +53/85; resume second b +51/2; "
-        "restore a +4/11; resume run a +600/11"
+        "run +10; resume run a +11; back_up a +53; resume second b +51; restore a +4; resume run a"
     )
-    schedule = FaultSequence(WITH_VOTER, [*map(Action.parse_text, text.split("; "))])
-    assert count_outcomes([schedule]) == {"limit": 1}
+    assert count_outcomes(list_schedules(WITH_VOTER, text))["limit"]
 
 
 def test_shrinking_removes_the_actions_that_do_not_matter(monkeypatch):

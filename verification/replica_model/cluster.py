@@ -11,13 +11,13 @@ from msgspec import structs
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Vote, VoterState, merge_states
 from lighttime.cluster.host import HostStatus
-from lighttime.cluster.placement import shares
+from lighttime.cluster.placement import commit_extents, shares
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import DirectoryIdentity, HostEntry, Layout
 from lighttime.emulator.mirror.ownership import Owner
 from lighttime.plan.errors import InputError
-from lighttime.store import restore_guard
+from lighttime.store import quorum, restore_guard
 from lighttime.store.history import History
 from lighttime.store.identity import NO_EPOCH
 from lighttime.store.interface import NO_FRAME, FrameId
@@ -47,6 +47,7 @@ class Replica:
     operations: frozenset[Operation] = frozenset()
     identity_epoch: int = NO_EPOCH
     identity_host: str = ""
+    store_sync: FrameId = NO_FRAME  # of a mirror
 
     def is_sole_mirror(self) -> bool:
         return [mirror.host for mirror in self.history.get_mirrors()] == [self.identity_host]
@@ -67,6 +68,7 @@ class Disk:
     is_active: bool = False
     is_standby: bool = False
     failure: str = ""
+    rollback: str = ""
     served_epoch: int = NO_EPOCH
     voter: VoterState | None = None
     stores: dict[int, Replica] = field(default_factory=dict)
@@ -193,7 +195,8 @@ class Machine(Voter):
         version = self.versions.get((node, is_mirror))
         is_disk_old = disk.has_old_disk_marker and node not in disk.exempt_nodes
         host = replica.identity_host or self.get_name()
-        state = ReplicaState(replica.history, replica.identity_epoch, host, not is_mirror)
+        history = quorum.confirm_synced_frame(replica.history, host, replica.store_sync)
+        state = ReplicaState(history, replica.identity_epoch, host, not is_mirror)
         sequence = self._get_acknowledged_sequence(node, is_mirror, replica.history)
         state = structs.replace(state, acknowledged_sequence=sequence)
         is_restored = self.is_behind(node, is_mirror)
@@ -223,12 +226,26 @@ class Machine(Voter):
 
     def get_commit_extents(self, min_epoch: int) -> CommitExtents:
         """The steps of `inventory.read_commit_extents`."""
-        disk, extents = self.disk, CommitExtents(min_epoch, {}, {}, set(), {})
-        for node in range(len(disk.layout.node_names) if disk.layout else 0):
+        disk, layout = self.disk, self.disk.layout
+        if layout is None:
+            return CommitExtents()
+        extents = CommitExtents(
+            min_epoch,
+            rollback=disk.rollback,
+            epoch=layout.epoch,
+            epoch_id=layout.epoch_id,
+            is_forced=layout.is_forced,
+        )
+        for node in range(len(layout.node_names)):
             witnessed = disk.witnesses.get((node, 0), WitnessedFrame())
-            sequences = [disk.watermarks.get(node, NO_FRAME).sequence, witnessed.frame.sequence]
+            frames = [disk.watermarks.get(node, NO_FRAME), witnessed.frame]
+            extents.witnessed_frames[node], extents.confirmed_frames[node] = frames, []
+            sequences = [max(frames).sequence]
             for is_mirror in (False, True):
                 state = self.get_replica_state(node, is_mirror)
+                if state.identity_epoch > NO_EPOCH:
+                    frame = commit_extents.find_confirmed_frame(state.history, frames[0])
+                    extents.confirmed_frames[node].append(frame)
                 if state.identity_epoch >= max(0, min_epoch):
                     extents.replicas.setdefault(node, []).append(state)
                     if (node, is_mirror) not in self.versions:
@@ -242,6 +259,11 @@ class Machine(Voter):
                 for is_mirror in (False, True)
             )
         return extents
+
+    def record_rollback(self, reason: str) -> None:
+        if self.disk.layout and not self.disk.layout.is_forced:
+            self.disk.failure, self.disk.rollback = self.disk.failure or reason, reason
+            self.kill_processes()
 
     def kill_processes(self) -> None:
         self.processes, self.running_nodes, self.versions = {}, set(), {}
@@ -366,9 +388,16 @@ class Cluster:
         return sorted(hosts, key=lambda host: host.voter_only)
 
     def create_directory(self, label: str) -> RunDirectory:
-        identity = DirectoryIdentity(f"{label}{next(self.numbers)}", path=label)
+        identity = self._create_identity(label)
         self.directories[label] = RunDirectory(label, identity=identity)
         return self.directories[label]
+
+    def _create_identity(self, label: str) -> DirectoryIdentity:
+        return DirectoryIdentity(f"{label}{next(self.numbers)}", path=label)
+
+    def replace_identity(self, directory: RunDirectory) -> None:
+        """The effect of a stamp that does not match; see `directory_stamps`."""
+        directory.identity = self._create_identity(directory.label)
 
     def can_reach(self, source: Voter, target: Voter) -> bool:
         labels = self.isolated_labels
@@ -388,6 +417,16 @@ class Cluster:
     def poll_hosts(self, source: Voter, layout: Layout) -> list[Machine]:
         """Return the machines that answer at the addresses of `layout`."""
         return list(filter(None, (self.find_machine(source, host) for host in layout.hosts)))
+
+    def find_addressee(self, machine: Machine) -> Machine:
+        """Return the machine at the address in the assignment of `machine`."""
+        return self.machines[machine.disk.layout.hosts[machine.disk.host].port]
+
+    def has_running_original(self, machine: Machine) -> bool:
+        """The steps of `VotingHost._check_recorded_address`."""
+        original = self.find_addressee(machine)
+        is_other = original is not machine and original.get_name() == machine.get_name()
+        return is_other and machine.installed_epoch is None and self.can_reach(machine, original)
 
     def find_original_directory(self, source: Voter, layout: Layout) -> RunDirectory | None:
         """Return the run directory that began the epoch, if `source` can open it."""

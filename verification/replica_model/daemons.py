@@ -4,8 +4,10 @@ from collections.abc import Generator
 
 from lighttime.cluster.consensus import proposer
 from lighttime.cluster.consensus.proposer import Role
+from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.launch import deployment
-from lighttime.cluster.placement import commit_extents
+from lighttime.cluster.placement import commit_extents, failover
+from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import Layout
 from verification.replica_model.cluster import NODE_NAMES, Cluster, Machine, Process, Voter
 from verification.replica_model.nodes import Clients, Node
@@ -13,6 +15,7 @@ from verification.replica_model.oracle import Oracle, describe_epoch
 from verification.replica_model.voting import Electorate
 
 PEER_CHECK_INTERVAL = 6  # steps
+REPORT_ATTEMPT_COUNT = 10
 
 
 class Daemon:
@@ -38,6 +41,7 @@ class Daemon:
                         process = Node(cluster, self._oracle, self._clients, machine, node)
                         machine.processes[NODE_NAMES[node]] = process.run_process()
                 self._update_old_disk_marker()
+                yield from self._announce_epoch()
                 voters = self._open_voters() if machine.disk.host == layout.node_hosts[0] else None
                 yield from synchronize_pace(cluster, machine, layout, voters)
                 for _ in range(PEER_CHECK_INTERVAL * machine.has_clock):
@@ -55,6 +59,45 @@ class Daemon:
             electorate.voters["original directory"] = original
         return electorate
 
+    def _announce_epoch(self) -> Process:
+        """The steps of `EpochAnnouncer`."""
+        cluster, machine, layout = self._cluster, self._machine, self._layout
+        heartbeats = {
+            host.name: Heartbeat(known_epoch=peer.get_status().known_epoch)
+            for host in layout.list_members()
+            if (peer := cluster.find_machine(machine, host)) and peer.disk.layout
+        }
+        hosts = failover.list_uninformed_hosts(layout, machine.get_name(), heartbeats)
+        voters = Electorate(cluster, self._oracle, machine, machine.get_record(), Role.DAEMON)
+        voters.add_hosts(hosts)
+        yield from voters.run_procedure(
+            proposer.announce_record(voters.voters, EpochRecord(layout))
+        )
+
+    def _report_lost_commits(self) -> Process:
+        """The steps of `superseded_commits.report_lost_commits`."""
+        cluster, machine, layout = self._cluster, self._machine, self._layout
+        own, incarnation = machine.get_commit_extents(layout.epoch), machine.incarnation
+        for _ in range(REPORT_ATTEMPT_COUNT):
+            if (machine.disk.layout, machine.incarnation) != (layout, incarnation):
+                return
+            hosts = [*layout.list_copy_holders(), *machine.get_vote().state.record.layout.hosts]
+            peers = {p.label: p for host in hosts if (p := cluster.find_machine(machine, host))}
+            extents = {
+                label: peer.get_commit_extents(layout.epoch) for label, peer in peers.items()
+            }
+            later_hosts = commit_extents.list_later_hosts(own, extents)
+            for histories in later_hosts.values():
+                witnesses = {machine.label: own}
+                if reason := commit_extents.describe_lost_commit(layout, witnesses, histories):
+                    cluster.log_event(f"{machine.label} reports a rollback")
+                    self._oracle.check_failure(peers[min(later_hosts)], reason)
+                    for label in later_hosts:
+                        peers[label].record_rollback(reason)
+                    return
+            for _ in range(PEER_CHECK_INTERVAL):
+                yield
+
     def _leave_epoch(self) -> Process:
         machine, voters = self._machine, self._open_voters()
         self._cluster.log_event(f"{machine.label} leaves {describe_epoch(self._layout)}")
@@ -64,6 +107,8 @@ class Daemon:
             yield from voters.run_procedure(proposer.announce_record([name], survey.record))
             if not survey.record.layout.is_failover_of(self._layout):
                 machine.kill_nodes(self._layout.epoch)
+            network = self._cluster.network
+            network.processes[str(next(self._cluster.numbers))] = self._report_lost_commits()
 
         name = machine.get_name()
         machine.suspend_nodes(self._layout.epoch)

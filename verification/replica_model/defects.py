@@ -8,7 +8,7 @@ from lighttime.cluster.consensus import proposer, voter
 from lighttime.cluster.consensus.proposer import Role, Survey, count_voters, survey_voters
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Accept, Restore, apply_request, merge_states
-from lighttime.cluster.placement import commit_extents, epochs, mirrors, witnesses
+from lighttime.cluster.placement import commit_extents, epochs, failover, mirrors, witnesses
 from lighttime.cluster.placement.epochs import find_required_epoch
 from lighttime.cluster.placement.layout import DirectoryIdentity
 from lighttime.emulator.mirror import ownership
@@ -16,7 +16,7 @@ from lighttime.store import history, quorum, restore_guard
 from lighttime.store.errors import FencedError
 from lighttime.store.history import History
 from lighttime.store.quorum import OWN_REPLICA, ReplicaSelection, ReplicaState
-from verification.replica_model.cluster import Disk, Machine
+from verification.replica_model.cluster import Cluster, Disk, Machine
 
 
 def return_result(result):
@@ -99,6 +99,10 @@ def fail_on_any_rejection(*_):
     raise FencedError("another incarnation has taken over its mirror")
 
 
+def get_last_frame(history):
+    return history.identify_frame(history.sequence if history.confirmed_sequence else 0)
+
+
 def select_first_source(selection):
     items = selection.replicas.items()
     return next((host for host, replica in items if selection._is_current(replica)), None)
@@ -145,8 +149,17 @@ DEFECTS = {
     "retained mirror": (quorum, "find_mirrored_sequence", count_new_mirrors),
     "lagging new mirror": (quorum, "change_mirrors", require_adding_frame),
     "unplanned mirror": (mirrors, "list_unplanned_mirror_hosts", lambda *_: []),
+    "omitted spare": (mirrors, "can_lose_read_quorum", lambda *_: False),
     "recorded term": (Disk, "record_term", lambda *_: None),
     "rejected term": (quorum, "check_rejected_term", fail_on_any_rejection),
+    "late change of members": (quorum, "can_send_early", lambda _: True),
+    "store's sync": (quorum, "confirm_synced_frame", lambda history, *_: history),
+    "lost commit": (commit_extents, "describe_lost_commit", lambda *_: ""),
+    "announced epoch": (failover, "list_uninformed_hosts", lambda *_: []),
+    "directory stamp": (Cluster, "replace_identity", lambda *_: None),
+    "moved host": (Survey, "check_moved_hosts", lambda *_: None),
+    "running original": (Cluster, "has_running_original", lambda *_: False),
+    "unstarted epoch": (History, "get_servable_frame", get_last_frame),
     "current replica": (ReplicaState, "is_complete", lambda self, _: self.history.sequence > 0),
     "newest replica": (ReplicaSelection, "select_source", select_first_source),
     "replacement": (History, "has_frame_of", lambda *_: True),

@@ -8,8 +8,8 @@ from lighttime.cluster.consensus import proposer
 from lighttime.cluster.consensus.proposer import Survey
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.launch import deployment, epoch_change
-from lighttime.cluster.placement import commit_extents, epochs, shares
-from lighttime.cluster.placement.layout import HostEntry, Layout
+from lighttime.cluster.placement import commit_extents, epochs, mirrors, shares
+from lighttime.cluster.placement.layout import HostEntry, Layout, list_omitted_hosts
 from lighttime.plan.errors import InputError
 from verification.replica_model.cluster import Cluster, Machine, Process, Voter
 from verification.replica_model.launchers import Launcher
@@ -47,6 +47,9 @@ class EpochProposal:
     def _is_known_deployed(self) -> bool:
         return False
 
+    def _list_former_machines(self) -> list[Machine]:
+        return []
+
     def _choose_epoch(
         self, voters: Electorate, survey: Survey, has_failed: bool
     ) -> Generator[None, None, Layout | None]:
@@ -81,12 +84,19 @@ class EpochProposal:
             f"omitted {machine.label}": machine.get_commit_extents(required_epoch)
             for machine in others
         }
+        former_hosts = {
+            f"former {machine.label}": machine.get_commit_extents(required_epoch)
+            for machine in self._list_former_machines()
+            if machine not in voters.voters.values()
+        }
         for _ in range(COMMIT_TIMEOUT):
-            if not commit_extents.describe_outdated_store(self._layout, witnesses, read_sources()):
+            arguments = witnesses, read_sources(), former_hosts
+            if not (problem := commit_extents.describe_outdated_store(self._layout, *arguments)):
                 if survey.has_majority() and not self._is_forced:
                     self._oracle.check_omission(omitted, listed)
                 return False
             yield
+        self._cluster.log_event(problem)
         return True
 
     def _plan_next_epoch(
@@ -108,18 +118,26 @@ class EpochProposal:
                 layout, self._hosts, inventories, epoch, is_forced=is_forced, has_failed=has_failed
             )
 
-        yield
-        next_layout = plan_layout()
-        if (yield from self._has_outdated_store(voters, survey, next_layout.required_epoch)):
+        def check_stores(planned: Layout) -> Generator[None, None, Layout]:
+            nonlocal needs_force
+            if not (yield from self._has_outdated_store(voters, survey, planned.required_epoch)):
+                return planned
             if not self._is_forced:
                 raise InputError("another host knows of later commits")
             needs_force = True
-            next_layout = plan_layout()
-        if not (next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames):
+            return plan_layout()
+
+        yield
+        next_layout = yield from check_stores(plan_layout())
+        voters.check_moved_hosts(survey)
+        if mirrors.needs_deactivation(layout, next_layout):
             for host in self._hosts:
                 yield
                 self._deactivate_host(self._cluster.reach_machines(self._source, [host])[0])
-            next_layout = plan_layout()
+            checked_epoch, next_layout = next_layout.required_epoch, plan_layout()
+            has_started = next_layout.required_epoch != checked_epoch
+            if has_started or mirrors.can_lose_read_quorum(layout, next_layout):
+                next_layout = yield from check_stores(next_layout)
         is_forced = next_layout.is_forced or survey.has_forced_record()
         return self._identify_epoch(replace(next_layout, is_forced=is_forced))
 
@@ -156,7 +174,8 @@ class EpochChange(EpochProposal):
 
     def _identify_epoch(self, next_layout: Layout) -> Layout:
         epoch_id, identity = str(next(self._cluster.numbers)), self._directory.identity
-        changes = {"base_epoch_id": "", "lost_hosts": []}
+        retired_hosts = list_omitted_hosts(self._layout, self._hosts)
+        changes = {"base_epoch_id": "", "lost_hosts": [], "retired_hosts": retired_hosts}
         return replace(next_layout, epoch_id=epoch_id, directory=identity, **changes)
 
     def _is_known_deployed(self) -> bool:
@@ -164,6 +183,11 @@ class EpochChange(EpochProposal):
             return self._is_deployed
         original = self._cluster.find_original_directory(self._directory, layout)
         return bool(original and original.is_deployed and original.disk.layout == layout)
+
+    def _list_former_machines(self) -> list[Machine]:
+        """The steps of `Voters.read_former_hosts`."""
+        hosts = self._layout.list_copy_holders()
+        return list(filter(None, (self._cluster.find_machine(self._source, h) for h in hosts)))
 
     def _is_owner(self, layout: Layout) -> bool:
         return layout.directory == self._directory.identity

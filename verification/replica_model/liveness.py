@@ -38,7 +38,7 @@ def _list_reliable_replicas(machines: list[Machine], min_epoch: int) -> list[tup
     for machine in machines:
         own = machine.disk.list_replicas(min_epoch)
         is_old = machine.disk.has_old_disk_marker or any(
-            node == other_node and other.history.confirmed_sequence > replica.history.sequence
+            node == other_node and _find_synced_sequence(other) > replica.history.sequence
             for node, replica in own
             for other_node, other in replicas
             if _is_store(replica) or replica.is_sole_mirror()
@@ -55,6 +55,12 @@ def _list_reliable_replicas(machines: list[Machine], min_epoch: int) -> list[tup
         )
         reliable += [] if is_old else own
     return reliable
+
+
+def _find_synced_sequence(replica: Replica) -> int:
+    """Return the last frame that `replica` knows its store to have synced under the clock."""
+    confirmed = replica.history.confirmed_sequence
+    return confirmed and max(confirmed, replica.store_sync.sequence)
 
 
 def _is_store(replica: Replica) -> bool:
@@ -107,6 +113,9 @@ def _has_sufficient_disks(
 ) -> bool:
     """Each node has a replica of the last epoch that may have served, with all its operations."""
     oracle = simulation.oracle
+    has_disk_fault = oracle.has_disk_fault()
+    if len(machines) == len(HOST_NAMES) and not has_disk_fault:
+        return True
     layout = oracle.chain[-1].layout
     epochs = [record.layout.epoch for record in oracle.chain if record.has_started]
     epochs += [layout.required_epoch, *(machine.disk.served_epoch for machine in machines)]
@@ -132,13 +141,12 @@ def _has_sufficient_disks(
         frames += [m.disk.watermarks[node] for m in machines if node in m.disk.watermarks]
         # A later epoch may have recovered from an older replica, and so diverged.
         newest_epoch = max((replica.history.get_epoch() for replica in replicas), default=0)
+        # A restore can also undo a durable frame whose client has no answer yet.
+        synced = [(r.history, _find_synced_sequence(r)) for r in replicas]
         if not any(
             replica.history.get_epoch() == newest_epoch
             and operations <= replica.operations
-            and all(
-                replica.history.has_frame_of(r.history, r.history.confirmed_sequence)
-                for r in replicas
-            )
+            and all(replica.history.has_frame_of(*item) for item in synced if has_disk_fault)
             for replica in replicas
         ):
             return False
@@ -159,7 +167,7 @@ def _wait_until(simulation: Simulation, predicate: Callable[[], bool]) -> None:
         simulation.run_steps(POLL_STEP_COUNT)
 
 
-def _end_faults(simulation: Simulation, names: str) -> None:
+def end_faults(simulation: Simulation, names: str) -> None:
     """Leave only the hosts `names` up, on a reliable network and without a launcher."""
     cluster = simulation.cluster
     cluster.is_lossy = False
@@ -216,7 +224,7 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
     names = HOST_NAMES
     if random.random() < 0.5:
         names = names.replace(random.choice(oracle.chain[-1].layout.hosts).name, "")
-    _end_faults(simulation, names)
+    end_faults(simulation, names)
     if any(simulation.get_machine(name).get_name() not in ("", name) for name in HOST_NAMES):
         return "misnamed disk"  # an empty disk at a recorded address has received its name
     machines = list(map(simulation.get_machine, names))
@@ -224,8 +232,8 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
     if any(vote and vote.state.accepted for vote in votes):
         # Completing the proposal may change the voters, and the directory that can vouch.
         _resume_run(simulation, "resume", names)
-        _end_faults(simulation, names)
-    if oracle.is_forced:
+        end_faults(simulation, names)
+    if oracle.is_forced or oracle.rollback:
         return "forced"
     directory = _find_owner(simulation)
     outcome = "recovered"
@@ -235,7 +243,7 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
         outcome = "insufficient disks"
     if outcome == "recovered":
         unmarked = [machine for machine in machines if not machine.disk.has_old_disk_marker]
-        if _resume_run(simulation, "resume", names):
+        if _resume_run(simulation, "resume", names) or oracle.rollback:
             return outcome
         # Only a node that saw one of two mirrors sync a frame can tell its restore from a lag.
         if not any(
@@ -248,6 +256,7 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
         # The first one has no effect on a rollback that no node has reported yet.
         has_continued = any(_resume_run(simulation, "force", names) for _ in range(2))
         # The operator must choose between diverged replicas, by omitting a host.
-        if not (has_continued or any("diverged" in machine.disk.failure for machine in machines)):
+        has_diverged = any("diverged" in machine.disk.failure for machine in machines)
+        if not (has_continued or has_diverged or oracle.rollback):
             raise ViolationError(f"forced stall: `resume --force` does not continue ({outcome})")
     return outcome

@@ -57,6 +57,7 @@ class Node:
         self._spares: deque[str] = deque()
         self._sent_store = Replica()  # its last frame may not be on the node's disk yet
         self._synced_sequences: dict[str, int] = {}
+        self._synced_replicas: dict[str, Replica] = {}  # only the oracle needs them
         self._durable_sequence = 0
 
     def run_process(self) -> Process:
@@ -201,7 +202,7 @@ class Node:
         is_verified = selection.can_skip_mirrors()
         while not is_verified and (hosts := selection.list_pending_hosts(members, previous, known)):
             yield
-            hosts += [host for host in known if host not in selection.replicas]
+            hosts += [host for host in candidates if host not in selection.replicas]
             if host := next(filter(self._find_server, hosts), None):
                 machine = self._find_server(host)
                 while (term := self._claim_mirror(machine)) is not None:
@@ -288,7 +289,16 @@ class Node:
         yield from self._commit_frame(store)
         self._disk.watermarks[node] = history.identify_frame(history.sequence)
         self._clients.request_counts[node] -= 1
-        self._oracle.confirm_operation(self._machine, operation, missing, receipt.operations)
+        mirrors = [
+            machine
+            for mirror in history.get_mirrors()
+            if (machine := self._cluster.machines[self._hosts[mirror.host].port])
+            if self._synced_sequences.get(mirror.host) == history.sequence
+            if machine.disk.mirrors.get(node) is self._synced_replicas[mirror.host]
+        ]
+        self._oracle.confirm_operation(
+            self._machine, operation, missing, receipt.operations, mirrors
+        )
         latest = self._clients.receipts.get(node, WitnessedFrame())
         if keeps_receipts and history.get_servable_frame() > latest.frame:
             receipt = WitnessedFrame(history.get_servable_frame(), store.operations)
@@ -302,9 +312,14 @@ class Node:
     def _commit_frame(self, store: Replica) -> Process:
         """A mirror may sync the last frame of `store` before the node does, but a witness not."""
         history = store.history
-        if self._witness_hosts or self._cluster.random.random() < 0.5:
+        changes_members = history.members != self._sent_store.history.members
+        if quorum.can_send_early(history.members if changes_members else []):
+            self._sent_store = store
+        for _ in range(self._cluster.random.choice([1, 1, 4])):
             yield
-            self._sync_store(store)
+        while changes_members and f"store {self._machine.label}" in self._cluster.breakpoints:
+            yield
+        self._sync_store(store)
         self._sent_store = store
         while history.members and history.sequence > quorum.find_mirrored_sequence(
             history.get_mirrors(), self._synced_sequences, self._durable_sequence
@@ -315,11 +330,11 @@ class Node:
             ownership.check_epoch(self._layout.epoch, machine.disk.layout.epoch)
             stored = machine.disk.witnesses.get(self._witness_key, WitnessedFrame()).frame
             frame = histories.advance_witness(stored, store.history, "the store", "its witness")
-            if frame.sequence == store.history.sequence:
-                machine.disk.witnesses[self._witness_key] = WitnessedFrame(frame, store.operations)
-                self._oracle.record_operations(machine, store.operations)
+            if frame == store.history.get_servable_frame():
+                operations = frozenset(o for o in store.operations if o.sequence <= frame.sequence)
+                machine.disk.witnesses[self._witness_key] = WitnessedFrame(frame, operations)
+                self._oracle.record_operations(machine, operations)
         yield
-        self._sync_store(store)
         self._durable_sequence = history.sequence
         if history.members and self._machine.has_clock:
             self._oracle.record_acknowledgement(self._machine, self._node, False)
@@ -346,9 +361,14 @@ class Node:
                     store = self._sent_store
                     self._write_replica(machine, disk.mirrors, store)
                     yield
+                    while self._get_store().history.sequence < store.history.sequence:
+                        yield
                     if not self._is_connected(host, machine, session):
                         break
                     self._complete_replica(machine, disk.mirrors)
+                    frame = store.history.identify_frame(store.history.sequence)
+                    disk.mirrors[node] = replace(disk.mirrors[node], store_sync=frame)
+                    self._synced_replicas[host] = disk.mirrors[node]
                     self._oracle.record_version(machine, node, True)
                     self._oracle.record_acknowledgement(machine, node, True)
                     self._synced_sequences[host] = store.history.sequence

@@ -17,10 +17,14 @@ except for what an opened replica had acknowledged since its host's previous reb
 A fact may be contradicted only if an old copy has replaced a disk that had it, and no witness is
 left among those whom the contradicting hosts know. That is the stated limit. Empty disks, lost run
 directories, crashes and partitions alone excuse nothing.
+
+The schedule continues beyond such a rollback. No disk that shows an operation to be confirmed may
+then be overwritten, or be within reach of an audit that passes, even if it was declared lost.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Ballot, Proposal
@@ -34,6 +38,7 @@ from verification.replica_model.cluster import (
     Replica,
     RunDirectory,
     Voter,
+    WitnessedFrame,
 )
 
 RecordKey = tuple[str, bool]
@@ -45,7 +50,7 @@ class ViolationError(AssertionError):
 
 
 class LimitReachedError(Exception):
-    """A rollback without a surviving witness has taken effect, so nothing more is promised."""
+    """A rollback has taken effect while no witness could prevent it."""
 
 
 def get_key(record: EpochRecord) -> RecordKey:
@@ -62,6 +67,8 @@ class Oracle:
         self.chain: list[EpochRecord] = []  # the chosen records, in order
         self.confirmed: dict[Operation, EpochRecord] = {}
         self.is_forced = False
+        self.rollback = ""  # the first contradiction within the limit; `chain` ends there
+        self._guarantors: dict[Operation, set[Voter]] = defaultdict(set)  # it needed their disks
         self.faulty_voters: set[Voter] = set()  # a fault has changed the disk of each
         self._acceptors: dict[tuple[RecordKey, Ballot], set[str]] = defaultdict(set)
         self._witnesses: dict[Fact, set[Voter]] = defaultdict(set)
@@ -72,6 +79,7 @@ class Oracle:
         self._resume_voters: dict[DirectoryIdentity, set[Voter]] = {}  # of its last `resume`
         self._old_disks: set[Voter] = set()  # an old copy has replaced each of them at some time
         self._duplicates: set[Voter] = set()  # two disks that vote under one name
+        self._hidden_duplicates: set[Voter] = set()  # the copy has voted while they were cut off
         self._declared_lost: dict[Fact, dict[RunDirectory, set[Voter]]] = defaultdict(dict)
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
         self._restored_voters: dict[Fact, set[Voter]] = defaultdict(set)  # that have lost it
@@ -104,12 +112,14 @@ class Oracle:
             if not isinstance(fact, Operation):
                 self._witnesses[fact].add(voter)
                 self._recipients[fact].add(voter)
-                if voter in self._duplicates:
+                if voter in self._hidden_duplicates:
                     self._rolled_back.add(fact)
 
     def record_disk_fault(self, voter: Voter, *, is_old_copy: bool) -> None:
         """Call this after a fault has changed the disk of `voter`."""
         self.faulty_voters.add(voter)
+        for guarantors in self._guarantors.values():
+            guarantors.discard(voter)
         if self._replaced_names.get(voter) != voter.get_name():
             self._replaced_names.pop(voter, None)
         if is_old_copy:
@@ -185,6 +195,11 @@ class Oracle:
         if machine in self._recipients[layout.epoch_id, False]:
             self.record_disk_fault(machine, is_old_copy=is_complete and not is_known)
 
+    def record_copy_vote(self, copy: Machine, original: Machine, proposer: Voter) -> None:
+        """`copy` has regained its vote, while `original` has the recorded address of its host."""
+        if not any(self._cluster.can_reach(voter, original) for voter in (copy, proposer)):
+            self._hidden_duplicates |= {original, copy}
+
     def record_substitution(self, original: Voter, copy: Voter) -> None:
         """The operator takes `copy` for `original`, which equals a restore of the latter."""
         self._remove_facts(original, self._list_facts(copy), is_old_copy=True)
@@ -240,10 +255,13 @@ class Oracle:
     def record_choice(self, base: EpochRecord | None, record: EpochRecord) -> None:
         """`record` succeeds `base`, which is None for a run's first record."""
         self.is_forced |= record.layout.is_forced
-        if get_key(record) in map(get_key, self.chain) or record.layout.is_forced:
+        if get_key(record) in map(get_key, self.chain) or record.layout.is_forced or self.rollback:
             return
         if base is not None:
-            self._check_successor(get_key(base), record)
+            with self._record_rollback():
+                self._check_successor(get_key(base), record)
+        if self.rollback:
+            return
         self.chain.append(record)
         self._forgotten.update(
             fact
@@ -261,6 +279,14 @@ class Oracle:
             if isinstance(fact, Operation):
                 witnesses &= machines
 
+    @contextmanager
+    def _record_rollback(self) -> Iterator[None]:
+        try:
+            yield
+        except LimitReachedError as error:
+            self.rollback = str(error)
+            self._cluster.log_event(f"within the limit, {error}")
+
     def _check_successor(self, base_key: RecordKey, record: EpochRecord) -> None:
         keys = list(map(get_key, self.chain))
         if base_key not in keys:
@@ -272,7 +298,7 @@ class Oracle:
             text = f"fork: {describe_epoch(record.layout)} is a second successor"
             if get_key(record) in self._forgotten:  # its proposer counted a lost acceptance
                 raise LimitReachedError(text)
-            if self._find_machines(self.chain[index].layout) & self._duplicates:
+            if self._find_machines(self.chain[index].layout) & self._hidden_duplicates:
                 raise LimitReachedError(text)  # the two majorities may share only a name
             self._report_outdated_record(index, record.layout, text)
 
@@ -285,9 +311,11 @@ class Oracle:
         """The hosts of `layout` act as if `chain[index]` had no successor."""
         base = self.chain[index].layout
         known = self._find_machines(base) | self._find_machines(layout)
-        identities = {layout.directory} if layout.epoch_id != base.epoch_id else set()
+        is_resumed = layout.epoch_id != base.epoch_id and not layout.base_epoch_id
+        identities = {layout.directory} if is_resumed else set()
         # An old disk needs that vote or its `resume`, but a copy's original runs on without them.
-        needs_directory = len(base.hosts) == 1 or len(base.hosts) % 2 == 0
+        # From three hosts on, restarted daemons that all answer each other do not ask it either.
+        needs_directory = len(base.hosts) <= 2
         if needs_directory and not self._find_machines(base) & self._duplicates:
             identities.add(base.directory)
         known.update(d for d in self._cluster.directories.values() if d.identity in identities)
@@ -313,18 +341,20 @@ class Oracle:
         """An unforced epoch is planned on `listed`, without the `omitted` voters that answer."""
         replicas = (r for m in listed for r in (*m.disk.stores.values(), *m.disk.mirrors.values()))
         kept = {operation for replica in replicas for operation in replica.operations}
-        for label, disk in sorted(omitted.items()):
+        for label, disk in [] if self.rollback else sorted(omitted.items()):
             lost = self.confirmed.keys() & disk.list_operations() - kept
             if lost := lost - (self._rolled_back & disk.list_unsent_operations()):
                 raise ViolationError(
                     f"omission: only {label} has witnessed operation {min(lost).number}"
                 )
 
-    def check_failure(self, machine: Machine, error: Exception) -> None:
+    def has_disk_fault(self) -> bool:
+        return any(isinstance(voter, Machine) for voter in self.faulty_voters)
+
+    def check_failure(self, machine: Machine, error: object) -> None:
         """Only a disk fault or `resume --force` may make a node of the last epoch fail the run."""
         is_last = self.chain[-1].has_epoch_of(machine.disk.layout)
-        has_disk_fault = any(isinstance(voter, Machine) for voter in self.faulty_voters)
-        if is_last and not (has_disk_fault or self.is_forced):
+        if is_last and not (self.has_disk_fault() or self.is_forced or self.rollback):
             raise ViolationError(f"failure: all disks are intact, but {error}")
 
     def check_replacement(self, machine: Machine, old: Replica, new: Replica) -> None:
@@ -333,9 +363,26 @@ class Oracle:
             return
         for operation in sorted(self.confirmed.keys() & old.operations - new.operations):
             text = f"loss: operation {operation.number} is overwritten on {machine.label}"
-            if operation.sequence <= old.history.confirmed_sequence:
+            is_confirmed = operation.sequence <= old.history.confirmed_sequence
+            if is_confirmed or machine in self._guarantors[operation]:
                 raise ViolationError(text)
-            self._report_contradiction(operation, {machine}, text)
+            if not self.rollback:
+                with self._record_rollback():
+                    self._report_contradiction(operation, {machine}, text)
+
+    def has_evidence(self, machine: Machine, operation: Operation) -> bool:
+        """Return whether the unforced disk of `machine` can tell that `operation` was confirmed."""
+        disk, node = machine.disk, operation.node
+        if disk.layout is None or disk.layout.is_forced:
+            return False
+        return operation in disk.witnesses.get((node, 0), WitnessedFrame()).operations or any(
+            operation in replica.operations
+            and (
+                operation.sequence <= replica.history.confirmed_sequence
+                or machine in self._guarantors[operation]
+            )
+            for replica in (disk.stores.get(node, Replica()), disk.mirrors.get(node, Replica()))
+        )
 
     def confirm_operation(
         self,
@@ -343,14 +390,26 @@ class Oracle:
         operation: Operation,
         missing: set[Operation],
         receipts: frozenset[Operation],
+        mirrors: Iterable[Machine],
     ) -> None:
-        """`machine` answers a client that has `receipts`.
+        """`machine` answers a client that has `receipts`, after the acknowledgements of `mirrors`.
 
         Its store lacks `missing`, which were confirmed before the client asked.
         """
-        layout = machine.disk.layout
-        if layout.is_forced:  # its audit fails
+        if machine.disk.layout.is_forced:  # its audit fails
             return
+        self._guarantors[operation] = {machine, *mirrors}
+        if known := missing & receipts:
+            raise ViolationError(f"loss: a client has the receipt of operation {min(known).number}")
+        if not self.rollback:
+            with self._record_rollback():
+                self._check_operation(machine, operation, missing)
+        self.confirmed.setdefault(operation, self.chain[-1])
+
+    def _check_operation(
+        self, machine: Machine, operation: Operation, missing: set[Operation]
+    ) -> None:
+        layout = machine.disk.layout
         server = f"node {NODE_NAMES[operation.node]} on {machine.label} in {describe_epoch(layout)}"
         self._cluster.log_event(f"{server} serves")
         keys = list(map(get_key, self.chain))
@@ -372,8 +431,6 @@ class Oracle:
         store_epochs = {incarnation.epoch for incarnation in incarnations}
         limit = None
         for item, text in contradicted:
-            if item in receipts:
-                raise ViolationError(f"{text}, although its client has the receipt")
             try:
                 if keys.index(get_key(self.confirmed[item])) > index:
                     self._report_outdated_record(index, layout, text)

@@ -210,6 +210,8 @@ def draw_mirror_change(seed: int, *, has_failovers: bool = False) -> FaultSequen
             actions += [Action("unpause"), *draw_actions(3)]
         omitted_name = random.choice([names[0], random.choice(names)])
         kept_names = names.replace(omitted_name, "")
+        if len(names) > 3 and random.random() < 0.3:
+            kept_names = kept_names.replace(random.choice(kept_names), "")
         label = random.choice(kept_names) if has_failovers else "run"
         if random.random() < 0.5:  # the omitted host is lost at once
             actions += [Action("crash", (omitted_name,), 0), Action("heal", (), 0)]

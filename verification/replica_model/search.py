@@ -2,14 +2,15 @@
 
 from typing import NamedTuple
 
+from verification.replica_model.audits import check_detection
 from verification.replica_model.liveness import check_recovery
-from verification.replica_model.oracle import LimitReachedError, ViolationError
+from verification.replica_model.oracle import ViolationError
 from verification.replica_model.schedules import SETTLING_STEP_COUNT, FaultSequence
 from verification.replica_model.simulation import Simulation
 
 
 class Result(NamedTuple):
-    outcome: str  # a kind of violation, "limit", or a result of `check_recovery`
+    outcome: str  # a kind of violation, or a result of `check_recovery` or `check_detection`
     is_violation: bool
     operation_count: int
     trace: str
@@ -18,12 +19,15 @@ class Result(NamedTuple):
 def check_schedule(schedule: FaultSequence) -> Result:
     simulation = Simulation(schedule.configuration)
     is_violation = False
+    oracle, seed = simulation.oracle, schedule.actions[0].seed
     try:
         for action in schedule.actions:
             simulation.apply_action(action)
-        outcome = text = check_recovery(simulation, schedule.actions[0].seed)
-    except LimitReachedError as error:
-        outcome, text = "limit", f"limit: {error}"
+        if not oracle.rollback:
+            outcome = text = check_recovery(simulation, seed)
+        if oracle.rollback:
+            outcome = check_detection(simulation, seed)
+            text = f"{outcome}: {oracle.rollback}"
     except ViolationError as error:
         outcome, text, is_violation = str(error).partition(":")[0], str(error), True
     trace = "\n".join([repr(schedule.configuration), *simulation.cluster.trace, text])

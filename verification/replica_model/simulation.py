@@ -33,12 +33,13 @@ class Simulation:
         self._backups: dict[str, Disk] = {}
         self._directory_backups: dict[str, RunDirectory] = {}
         self._copied_name = ""
+        self._request_count = REQUEST_COUNT
 
     def apply_action(self, action: Action) -> None:
         self.cluster.log_action(action.format_text())
         self.cluster.random.seed(action.seed)
         node_count = len(self.cluster.configuration.node_hosts)
-        self.clients.request_counts = dict.fromkeys(range(node_count), REQUEST_COUNT)
+        self.clients.request_counts = dict.fromkeys(range(node_count), self._request_count)
         getattr(self, action.kind)(*action.arguments)
         self.run_steps(action.step_count)
 
@@ -113,6 +114,11 @@ class Simulation:
             process = Failover(cluster, self.oracle, source, names).run_process()
             cluster.network.processes[str(next(cluster.numbers))] = process
 
+    def limit_requests(self, count: str) -> None:
+        """From now on, each node gets `count` requests per action."""
+        self._request_count = int(count)
+        self.clients.request_counts = dict.fromkeys(self.clients.request_counts, int(count))
+
     def expire_lease(self, name: str) -> None:
         """The daemon kills its nodes, and confirms its epoch again."""
         self.get_machine(name).kill_processes()
@@ -156,6 +162,17 @@ class Simulation:
             directory.processes.clear()
             directory.copy_manifest(backup)
             self.oracle.record_disk_fault(directory, is_old_copy=True)
+
+    def restore_changed_files(self, label: str) -> None:
+        """Restore a run directory in place, as `rsync` does. A restored vote excuses nothing."""
+        directory, backup = self.cluster.directories.get(label), self._directory_backups.get(label)
+        if directory and backup and backup.identity == directory.identity:
+            has_old_vote = directory.disk.voter != backup.disk.voter
+            directory.processes.clear()
+            directory.copy_manifest(backup)
+            if has_old_vote:
+                self.cluster.replace_identity(directory)
+            self.oracle.record_disk_fault(directory, is_old_copy=not has_old_vote)
 
     def partition(self, *labels: str) -> None:
         self.cluster.isolated_labels = set(labels)
@@ -224,6 +241,10 @@ class Simulation:
         """The mirrors on the host sync no frame that makes them members, until `unpause`."""
         self.cluster.breakpoints[f"mirror {name}"] = ("Append",)
 
+    def pause_store(self, name: str) -> None:
+        """The stores on the host sync no change of their members until `unpause`."""
+        self.cluster.breakpoints[f"store {name}"] = ("Sync",)
+
     def pause_server(self, name: str) -> None:
         """The mirror server of the host accepts no connection until `unpause`."""
         self.cluster.breakpoints[f"server {name}"] = ("Open",)
@@ -262,3 +283,9 @@ class Simulation:
             port, spare = self._find_spare()
             self.oracle.record_substitution(self.get_machine(name), spare)
             self.cluster.ports[name], self._copied_name = port, ""
+
+    def unlist_copy(self, name: str) -> None:
+        """Another operator's hosts file still has the address of the original."""
+        port, original = self._find_spare()
+        if original.get_name() == name:
+            self.cluster.ports[name] = port

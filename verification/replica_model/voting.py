@@ -7,7 +7,7 @@ from lighttime.cluster.consensus import proposer
 from lighttime.cluster.consensus import voter as voter_rules
 from lighttime.cluster.consensus.proposer import Answers, Procedure, Role, Survey
 from lighttime.cluster.consensus.record import EpochRecord
-from lighttime.cluster.consensus.voter import Accept, Read, Vote, VoterRequest
+from lighttime.cluster.consensus.voter import Accept, Read, Restore, Vote, VoterRequest
 from lighttime.cluster.placement.layout import HostEntry
 from lighttime.plan.errors import InputError
 from verification.replica_model.cluster import Cluster, Machine, Process, RunDirectory, Voter
@@ -27,6 +27,7 @@ class Electorate:
         self._known, self._role = known, role
         self.voters: dict[str, Voter] = {}
         self.has_changed_disk = False
+        self._moved_names: set[str] = set()
 
     def add_hosts(self, hosts: list[HostEntry]) -> None:
         """A name that has another address already gets a second target."""
@@ -34,12 +35,16 @@ class Electorate:
             machine = self._cluster.machines[host.port]
             if self.voters.setdefault(host.name, machine) is not machine:
                 self.voters[f"{host.name} at port {host.port}"] = machine
+                self._moved_names.add(host.name)
 
     def list_answering_voters(self, survey: Survey) -> set[Voter]:
         return {self.voters[target] for target in survey.votes}
 
     def survey_voters(self) -> Generator[None, None, Survey]:
         return self.run_procedure(proposer.survey_voters(self.voters, self._known, self._role))
+
+    def check_moved_hosts(self, survey: Survey) -> None:
+        survey.check_moved_hosts(self._moved_names)
 
     def confirm_epoch(self, survey: Survey) -> Generator[None, None, bool]:
         return self.run_procedure(proposer.confirm_epoch(survey, self._known))
@@ -52,6 +57,7 @@ class Electorate:
     def propose_record(
         self, survey: Survey, record: EpochRecord
     ) -> Generator[None, None, EpochRecord | None]:
+        self.check_moved_hosts(survey)
         nonce = next(self._cluster.numbers)
         return self.run_procedure(proposer.propose_record(survey, record, nonce))
 
@@ -92,7 +98,7 @@ class Electorate:
             cluster.network.processes[str(next(cluster.numbers))] = message
         elif outcome != "lost":
             vote = self._answer_request(voter, request)
-            if outcome == "answered":
+            if outcome == "answered" and (vote or not voter.disk.layout):
                 answers[target] = vote
 
     def _deliver_later(self, voter: Voter, request: VoterRequest) -> Process:
@@ -104,6 +110,11 @@ class Electorate:
     def _answer_request(self, voter: Voter, request: VoterRequest) -> Vote | None:
         if (old_vote := voter.get_vote()) is None:
             return None
+        if isinstance(request, Restore) and not voter.is_trusted:
+            if self._cluster.has_running_original(voter):
+                return None
+            if (original := self._cluster.find_addressee(voter)) is not voter:
+                self._oracle.record_copy_vote(voter, original, self._source)
         vote = voter_rules.apply_request(old_vote, request)
         voter.is_trusted = vote.is_trusted
         if vote.state != old_vote.state:

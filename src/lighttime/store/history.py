@@ -44,8 +44,16 @@ class History(msgspec.Struct, frozen=True, array_like=True):
         return is_same_writer and frame.sequence <= self.sequence
 
     def get_servable_frame(self) -> FrameId:
-        """Return the last frame, or `NO_FRAME` if a later epoch may still discard all frames."""
-        return self.identify_frame(self.sequence) if self.confirmed_sequence else NO_FRAME
+        """Return the last frame that the next epoch cannot discard, once it is durable.
+
+        An epoch whose clock has not started may be skipped, with all its frames.
+        """
+        if not self.confirmed_sequence:
+            return NO_FRAME
+        epoch = self.get_epoch()
+        first = next((item.first_sequence for item in self.incarnations if item.epoch == epoch), 0)
+        has_started = self.confirmed_sequence >= first
+        return self.identify_frame(self.sequence if has_started else self.confirmed_sequence)
 
     def _find_writer(self, sequence: int) -> Incarnation | None:
         writers = (item for item in reversed(self.incarnations) if item.first_sequence <= sequence)
@@ -58,8 +66,8 @@ def check_replacement(old: History, new: History, old_name: str, new_name: str) 
         raise DivergedError(
             f"{old_name} and {new_name} have diverged: the latter, of epoch {new.get_epoch()}, "
             f"lacks the confirmed log frame {old.confirmed_sequence} of the former, of epoch "
-            f"{old.get_epoch()}. Both are unchanged; resume without the host whose history is "
-            "not to continue"
+            f"{old.get_epoch()}. Both are unchanged; use `resume --force` without the host whose "
+            "history is not to continue"
         )
 
 

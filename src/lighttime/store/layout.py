@@ -31,6 +31,7 @@ RESTORED_NAME: Final = "restored"  # exists from a catch-up until the next snaps
 CURRENT_NAME: Final = "current"
 WATERMARK_NAME: Final = "watermark"
 TERM_NAME: Final = "term"
+STORE_SYNC_NAME: Final = "store-sync"  # in a mirror: the last frame that its store has synced too
 _STAGING_NAME: Final = "staging"
 _PREVIOUS_NAME: Final = "previous"
 _NO_DATA: Final = memoryview(b"")

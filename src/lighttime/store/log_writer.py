@@ -14,7 +14,7 @@ from lighttime.store.history import History
 from lighttime.store.interface import NO_FRAME, FrameId
 from lighttime.store.ledger_archive import compress_large_rows
 from lighttime.store.log_format import Frame, Incarnation, Member, Piece
-from lighttime.store.quorum import change_mirrors, find_mirrored_sequence
+from lighttime.store.quorum import can_send_early, change_mirrors, find_mirrored_sequence
 from lighttime.store.replica import VERIFY_INTERVAL_SECONDS, Replica
 from lighttime.store.watermark import Watermark
 
@@ -120,9 +120,10 @@ class LogWriter:
     ) -> None:
         """Call `send_frame` before each frame is synced locally, and `record_sync` afterwards.
 
-        Both are called with `replica_lock` held, and must not block. From now on a frame is
-        durable only after `acknowledge_sequence` for one of the mirrors in `members`. Under the
-        clock, `record_confirmation` then gets its sequence number.
+        Both are called with `replica_lock` held, and must not block. A frame that changes the
+        members is sent after its sync. From now on a frame is durable only after
+        `acknowledge_sequence` for one of the mirrors in `members`. Under the clock,
+        `record_confirmation` then gets its sequence number.
         """
         self._members = members
         self._send_frame = send_frame
@@ -334,7 +335,8 @@ class LogWriter:
             self.report_failure(error)
 
     def _append_frame(self, frame: Frame, is_payload_dirty: bool) -> None:
-        send_frame = self._send_frame
+        is_early = can_send_early(frame.members)
+        send_frame = self._send_frame if is_early else None
         is_small = not frame.is_snapshot and frame.payload_size <= _MAX_EARLY_SEND_SIZE
         with self.replica_lock:
             if is_payload_dirty:
@@ -344,6 +346,8 @@ class LogWriter:
                 sync_file(self.replica.payload_fd)
             self.replica.append_frame(frame, send_frame)
             self._verify_files()
+            if self._send_frame is not None and not is_early:
+                self._send_frame(frame)
             if self._record_sync is not None:
                 self._record_sync(self.replica.get_history())
 

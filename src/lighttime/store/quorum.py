@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from lighttime.store.errors import FencedError
 from lighttime.store.history import History, check_replacement
 from lighttime.store.identity import NO_EPOCH
+from lighttime.store.interface import FrameId
 from lighttime.store.log_format import Member
 
 OWN_REPLICA = ""  # in `ReplicaSelection`, in place of a mirror's host
@@ -50,6 +51,27 @@ def find_mirrored_sequence(
     """
     hosts = (item.host for item in mirrors if item.first_sequence <= durable_sequence)
     return max((synced_sequences.get(host, 0) for host in hosts), default=0)
+
+
+def confirm_synced_frame(history: History, host: str, frame: FrameId) -> History:
+    """Return the `history` of the mirror on `host`, given that its store has synced `frame`.
+
+    If the mirror counts, that frame is durable, although only a later frame would record it.
+    """
+    confirmed = history.confirmed_sequence
+    is_counted = find_mirrored_sequence(history.get_mirrors(), {host: 1}, confirmed) > 0
+    is_servable = frame.sequence <= history.get_servable_frame().sequence
+    if is_counted and is_servable and confirmed < frame.sequence and history.has_frame(frame):
+        return replace(history, confirmed_sequence=frame.sequence)
+    return history
+
+
+def can_send_early(members: list[Member]) -> bool:
+    """Return whether a frame with `members` may reach a mirror before the store has synced it.
+
+    A mirror that names fewer members than a restarted store would pass for a read quorum.
+    """
+    return not members
 
 
 def change_mirrors(
@@ -92,7 +114,7 @@ def has_read_quorum(replicas: Collection[ReplicaState], required_epoch: int) -> 
     suffices, because that epoch has recovered from a read quorum and confirmed nothing.
 
     If an acknowledged frame is lost, any replica whose host has rebooted may be a backup too. The
-    others still count, because a mirror also acknowledges a frame that its store never syncs.
+    others still count, because a mirror that is no member also acknowledges unconfirmed frames.
     """
     complete = [item for item in replicas if item.is_complete(required_epoch)]
     counted = [item for item in complete if not item.is_suspect]

@@ -4,12 +4,16 @@ import contextlib
 import os
 from functools import partial
 from pathlib import Path
-from typing import Final
 
+from lighttime.cluster.consensus.directory_stamps import (
+    create_identity,
+    delete_previous_stamps,
+    read_identity_ctime,
+    write_stamped_state,
+)
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Read, Vote, VoterRequest, VoterState
 from lighttime.cluster.consensus.voter_file import apply_durably, read_voter_state
-from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME
 from lighttime.cluster.local.process_lock import hold_file_lock
@@ -17,24 +21,18 @@ from lighttime.cluster.manifest import Manifest, get_lock_path, open_run, read_m
 from lighttime.cluster.placement.layout import DirectoryIdentity, Layout, strip_launcher_keys
 from lighttime.migrations.unagreed_epochs import is_unagreed
 
-_IDENTITY_PATH: Final = Path(CONTROL_DIRECTORY_NAME, "identity")
-
 
 def _read_directory_id(run_directory: Path) -> str:
-    """No copy of a file has its ctime. The device number is omitted, since a reboot changes it."""
-    try:
-        attributes = (run_directory / _IDENTITY_PATH).stat()
-    except (FileNotFoundError, NotADirectoryError):
-        return "none"
-    return f"{run_directory.stat().st_ino:x}-{attributes.st_ctime_ns:x}"
+    """The device number is omitted, since a reboot changes it."""
+    ctime = read_identity_ctime(run_directory / CONTROL_DIRECTORY_NAME)
+    return "none" if ctime is None else f"{run_directory.stat().st_ino:x}-{ctime:x}"
 
 
 def create_directory_identity(run_directory: Path) -> DirectoryIdentity:
     """Return the identity of `run_directory`, and give it one first if it has none."""
-    path = run_directory / _IDENTITY_PATH
-    if not path.exists():
-        text = "the ctime of this file identifies the run directory; do not change it"
-        retry_on_full_disk(run_directory, lambda: write_record(path, text))
+    control_directory = run_directory / CONTROL_DIRECTORY_NAME
+    if read_identity_ctime(control_directory) is None:
+        retry_on_full_disk(run_directory, partial(create_identity, control_directory))
     location = os.fsencode(run_directory.resolve()).decode(errors="replace")
     return DirectoryIdentity(_read_directory_id(run_directory), os.uname().nodename, location)
 
@@ -73,6 +71,9 @@ def ask_directory(run_directory: Path, run_id: str, request: VoterRequest) -> Vo
         if not has_begun_epoch(directory, manifest, state.record.layout):
             identity = DirectoryIdentity(_read_directory_id(directory))
         vote = Vote(identity.get_voter_name(), state, is_trusted=True)
-        return retry_on_full_disk(
-            directory, partial(apply_durably, control_directory, vote, request)
+        vote = retry_on_full_disk(
+            directory, partial(apply_durably, control_directory, vote, request, write_stamped_state)
         )
+        if not isinstance(request, Read):
+            delete_previous_stamps(control_directory)
+        return vote

@@ -5,7 +5,7 @@ A target is the name under which the caller addresses a host or a run directory.
 """
 
 import enum
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Collection, Generator, Iterable
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -26,6 +26,7 @@ from lighttime.cluster.consensus.voter import (
 )
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import HostEntry
+from lighttime.plan.errors import InputError
 from lighttime.scenario.commands import Command
 
 ResultT = TypeVar("ResultT")
@@ -55,6 +56,10 @@ class Survey:
 
     def has_majority(self) -> bool:
         return self.record.has_majority(self.counted_names)
+
+    def has_trusted_majority(self) -> bool:
+        """Return whether there is a majority without the voters that have restarted."""
+        return self.record.has_majority({v.name for v in self.votes.values() if v.is_trusted})
 
     def has_pending_epoch(self) -> bool:
         """Return whether a proposal of another epoch may have been chosen."""
@@ -86,8 +91,24 @@ class Survey:
         names.add(layout.directory.get_voter_name())
         return not self.record.has_majority(names & {vote.name for vote in self.votes.values()})
 
+    def check_moved_hosts(self, names: Collection[str]) -> None:
+        """Raise InputError if two daemons answer as one of the hosts `names`.
+
+        Two majorities could share only that name.
+        """
+        for name in sorted(names):
+            if len({vote.incarnation for vote in self.votes.values() if vote.name == name}) > 1:
+                raise InputError(describe_duplicate_host(name))
+
     def has_forced_record(self) -> bool:
         return any(vote.state.record.layout.is_forced for vote in self.votes.values())
+
+
+def describe_duplicate_host(name: str) -> str:
+    return (
+        f"two daemons have the run's files of host {name}, and both would vote under that name; "
+        "end the one at the recorded address, and only then copy its disk for `resume --hosts`"
+    )
 
 
 def _select_votes(answers: Answers) -> dict[str, Vote]:

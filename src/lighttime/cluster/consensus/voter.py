@@ -36,6 +36,7 @@ class Vote(msgspec.Struct, frozen=True):
     is_trusted: bool = False  # False from a restart, after which its disk may be old, to `Restore`
     incarnation: str = ""  # random, for each restart
     hold_time: int | None = None  # if `is_held`: the result of `CommandPublisher.hold_clock`
+    uptime: float = 0.0  # seconds since `incarnation` began
 
 
 class _Request(msgspec.Struct, frozen=True, tag=True):

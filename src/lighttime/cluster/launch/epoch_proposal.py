@@ -24,6 +24,7 @@ from lighttime.cluster.placement.epochs import (
     merge_start_counts,
 )
 from lighttime.cluster.placement.layout import Layout, strip_launcher_keys
+from lighttime.cluster.placement.mirrors import can_lose_read_quorum, needs_deactivation
 from lighttime.cluster.placement.shares import plan_shared_epoch
 from lighttime.plan.errors import InputError
 
@@ -109,13 +110,14 @@ class EpochProposal(abc.ABC):
         listed_daemons = {votes[name].incarnation for name in listed_names & votes.keys()}
         names = {name for name, vote in votes.items() if vote.incarnation not in listed_daemons}
         witnesses = voters.read_commit_extents(dict.fromkeys(names | listed_names), required_epoch)
+        former_hosts = voters.read_former_hosts(required_epoch)
         deadline = time.monotonic() + _COMMIT_TIMEOUT_S
         while True:  # a running node sends a frame to its mirror before it writes its own log
             sources = voters.read_commit_extents(dict.fromkeys(listed_names), required_epoch)
             if silent_names := listed_names - (witnesses.keys() & sources.keys()):
                 name = min(silent_names)
                 raise RunError(f"host {name} did not list its commits: {voters.errors[name]}")
-            problem = describe_outdated_store(layout, witnesses, sources)
+            problem = describe_outdated_store(layout, witnesses, sources, former_hosts)
             if not problem or time.monotonic() > deadline:
                 return problem
             time.sleep(_COMMIT_POLL_INTERVAL_S)
@@ -134,17 +136,26 @@ class EpochProposal(abc.ABC):
             if inventories[index].name:
                 self._deactivate_host(host)
 
-        inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
-        next_layout = plan_layout(inventories)  # a refusal at this point leaves the nodes running
-        if problem := self._describe_outdated_store(next_layout.required_epoch):
+        def check_stores(planned: Layout) -> Layout:
+            nonlocal needs_force
+            if not (problem := self._describe_outdated_store(planned.required_epoch)):
+                return planned
             if not force:
                 raise OutdatedStoreError(problem)
             needs_force = True
-            next_layout = plan_layout(inventories)
-        is_final = next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames
-        if layout.speed is not None and not is_final:
+            return plan_layout(inventories)
+
+        inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
+        next_layout = check_stores(plan_layout(inventories))  # a refusal leaves the nodes running
+        if self._voters and self._survey:
+            self._voters.check_moved_hosts(self._survey)
+        if needs_deactivation(layout, next_layout):
             deployment.map_hosts(deactivate_host)
-            next_layout = plan_layout(deployment.map_hosts(lambda _, host: host.get_inventory()))
+            inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
+            checked_epoch, next_layout = next_layout.required_epoch, plan_layout(inventories)
+            has_started = next_layout.required_epoch != checked_epoch
+            if has_started or can_lose_read_quorum(layout, next_layout):
+                next_layout = check_stores(next_layout)
         if self._survey and self._survey.has_forced_record():
             next_layout = replace(next_layout, is_forced=True)
         if self._survey:

@@ -21,6 +21,7 @@ from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.errors import RunError
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover
+from lighttime.cluster.launch.epoch_announcer import EpochAnnouncer
 from lighttime.cluster.launch.epoch_proposal import EpochProposal
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.placement import failover as rules
@@ -214,6 +215,7 @@ class Failover:
     def __init__(self, site: FailoverSite, key: bytes) -> None:
         self.problem = ""  # why a due failover cannot proceed
         self._site, self._key = site, key
+        self._announcer = EpochAnnouncer(key)
         self._closed = threading.Event()
         self._state: SiteState | None = None
         self._detector: FailureDetector | None = None
@@ -301,6 +303,7 @@ class Failover:
             self._retry_time, self.problem = 0.0, ""
         detector.advance_time()
         heartbeats = detector.get_heartbeats() | {state.name: self.get_heartbeat()}
+        self._announcer.announce_epoch(layout, state.name, heartbeats)
         silent_names = detector.list_silent_hosts()
         for host in self._guarded_hosts:
             if host.entry.name in silent_names:

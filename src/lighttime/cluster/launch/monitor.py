@@ -24,6 +24,7 @@ from lighttime.cluster.launch.failover_follower import (
     record_failover,
 )
 from lighttime.cluster.launch.provisioning import confirm_for_daemons, deploy_run
+from lighttime.cluster.launch.rollback_checks import describe_closed_stores, record_rollback
 from lighttime.cluster.launch.run_daemons import record_host_directories
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
 from lighttime.cluster.launch.voters import Voters
@@ -433,9 +434,14 @@ class Monitor:
 
     def _collect_results(self, directory: Path, nodes: list[NodeStatus]) -> bool:
         with hold_file_lock(get_lock_path(directory, "audit")):
-            if read_manifest(self._run_directory, self._run_id).closed_nodes:
+            manifest = read_manifest(self._run_directory, self._run_id)
+            if manifest.closed_nodes:
                 return True
+            if manifest.layout.epoch != self.deployment.layout.epoch:
+                return False
             try:
+                # It is read first, since the export then shows that the stores were intact.
+                rollback = describe_closed_stores(manifest)
                 names = retry_on_full_disk(directory, lambda: self._transfer_results(directory))
             except (OSError, RunError) as error:
                 self._export_failure_count += isinstance(error, RunError)
@@ -455,6 +461,10 @@ class Monitor:
                 if self._export_failure_count < _MAX_EXPORT_FAILURE_COUNT:
                     return False
                 raise RunError(f"cannot collect the results: {damage}")
+            if rollback:
+                key = read_key(Path(manifest.key_file))
+                record_rollback(manifest.layout.hosts, key, self._run_id, rollback)
+                raise RunError(rollback)
             plan_time = min(node.plan_time for node in nodes)
             names += collect_removed_hosts(directory, read_manifest(directory))
             update_manifest(

@@ -1,6 +1,7 @@
 """Runs the procedures of `consensus.proposer` against a run's daemons and directories."""
 
 import secrets
+import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -20,6 +21,8 @@ from lighttime.cluster.consensus.proposer import Answers, Procedure, Requests, R
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Read, Vote, VoterRequest
 from lighttime.cluster.errors import DiskFullTimeoutError, RunError
+from lighttime.cluster.launch.epoch_announcer import MAX_ANNOUNCEMENT_DELAY_S
+from lighttime.cluster.launch.rollback_checks import read_holder_extents
 from lighttime.cluster.manifest import Manifest
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.layout import Assignment, HostEntry
@@ -51,6 +54,9 @@ class Voters:
         self.hosts = [RemoteHost(entry, key, known.layout.run_id) for entry in hosts]
         self._voters: dict[str, Voter] = {host.entry.name: host.ask_voter for host in self.hosts}
         self.errors: dict[str, str] = {}  # by target: its last one
+        self._key = key
+        self._is_resuming = False
+        self._moved_names: set[str] = set()  # a hosts file lists them at another address
 
     @classmethod
     def open_for_launcher(
@@ -62,9 +68,11 @@ class Voters:
         """
         layout = manifest.layout
         hosts = {host.name: host for host in resume_hosts or []}
+        moved_names = set()
         for host in layout.hosts:
             listed = hosts.setdefault(host.name, host)
             if (listed.address, listed.port) != (host.address, host.port):
+                moved_names.add(host.name)
                 name = f"{host.name} at {host.address} port {host.port}"
                 hosts[name] = replace(host, name=name)
         # A rebuild takes the run over from a directory that may still exist, and may vote.
@@ -73,6 +81,7 @@ class Voters:
         role = Role.OWNER if resume_hosts and (is_owner or original) else Role.LAUNCHER
         key = read_key(Path(manifest.key_file))
         voters = cls(get_implied_record(manifest), role, list(hosts.values()), key)
+        voters._is_resuming, voters._moved_names = bool(resume_hosts), moved_names
         voters._voters[_OWN_DIRECTORY] = partial(ask_directory, run_directory, layout.run_id)
         if original and not is_owner:
             voters._voters[_ORIGINAL_DIRECTORY] = partial(ask_directory, original, layout.run_id)
@@ -128,7 +137,19 @@ class Voters:
         return answers
 
     def survey_voters(self) -> Survey:
-        return self.run_procedure(proposer.survey_voters(self._voters, self.known, self._role))
+        """Before `resume` relies on a restarted voter, a later epoch gets time to reach that."""
+        read_votes = partial(proposer.survey_voters, self._voters, self.known, self._role)
+        survey = self.run_procedure(read_votes())
+        uptimes = [vote.uptime for vote in survey.votes.values() if not vote.is_trusted]
+        delay = MAX_ANNOUNCEMENT_DELAY_S - min(uptimes, default=MAX_ANNOUNCEMENT_DELAY_S)
+        if self._is_resuming and delay > 0 and not survey.has_trusted_majority():
+            time.sleep(delay)
+            survey = self.run_procedure(read_votes())
+        return survey
+
+    def check_moved_hosts(self, survey: Survey) -> None:
+        if survey.record.layout.has_voters():
+            survey.check_moved_hosts(self._moved_names)
 
     def confirm_epoch(self, survey: Survey) -> bool:
         return self.run_procedure(proposer.confirm_epoch(survey, self.known))
@@ -138,6 +159,7 @@ class Voters:
         return self.run_procedure(procedure)
 
     def propose_record(self, survey: Survey, record: EpochRecord) -> EpochRecord | None:
+        self.check_moved_hosts(survey)
         return self.run_procedure(proposer.propose_record(survey, record, secrets.randbits(63)))
 
     def propose_command(
@@ -167,6 +189,17 @@ class Voters:
         with ThreadPoolExecutor(max(1, len(hosts))) as executor:
             results = zip(hosts, executor.map(read_host, hosts), strict=True)
         return {host.entry.name: extents for host, extents in results if extents}
+
+    def read_former_hosts(self, min_epoch: int) -> dict[str, CommitExtents]:
+        """Read the other hosts that may have a copy. A failover would wait for the silent ones."""
+        layout = self.known.layout
+        addresses = {(host.entry.address, host.entry.port) for host in self.hosts}
+        hosts = [
+            replace(host, name=f"{host.name} at {host.address} port {host.port}")
+            for host in (layout.list_copy_holders() if self._is_resuming else [])
+            if (host.address, host.port) not in addresses
+        ]
+        return read_holder_extents(hosts, self._key, layout.run_id, min_epoch)
 
     def list_missing_voters(self, survey: Survey) -> list[str]:
         """Describe each voter that does not count, with the reason. Restarted ones are last."""

@@ -6,9 +6,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from lighttime.cluster.durable_files import read_record
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.mirroring import create_guard
-from lighttime.cluster.placement.commit_extents import CommitExtents
+from lighttime.cluster.placement.commit_extents import CommitExtents, find_confirmed_frame
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.mirror.witness import get_witness_path
@@ -16,9 +17,16 @@ from lighttime.migrations.host_files import derive_identities
 from lighttime.store.errors import StoreError
 from lighttime.store.history import History
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
-from lighttime.store.layout import CURRENT_NAME, get_watermark_path, has_files, read_active_segment
+from lighttime.store.interface import NO_FRAME, FrameId
+from lighttime.store.layout import (
+    CURRENT_NAME,
+    STORE_SYNC_NAME,
+    get_watermark_path,
+    has_files,
+    read_active_segment,
+)
 from lighttime.store.log_format import Frame
-from lighttime.store.quorum import ReplicaState
+from lighttime.store.quorum import ReplicaState, confirm_synced_frame
 from lighttime.store.restore_guard import is_behind, is_suspect, select_acknowledged_sequence
 from lighttime.store.watermark import read_watermark
 
@@ -46,11 +54,16 @@ def _read_history(directory: Path) -> History:
     return History(incarnations, last.term, last.sequence, last.confirmed_sequence, members)
 
 
-def _read_watermark_sequence(path: Path) -> int:
+def _read_watermark_frame(path: Path) -> FrameId:
     try:
-        return read_watermark(path).sequence
+        return read_watermark(path)
     except OSError:
-        return 0
+        return NO_FRAME
+
+
+def get_rollback_path(state: HostState) -> Path:
+    """Return the path of `CommitExtents.rollback`. Unlike a failure, it outlasts the epoch."""
+    return state.control_directory / "rollback.json"
 
 
 def read_inventory(state: HostState) -> HostInventory:
@@ -94,29 +107,41 @@ def read_replica_versions(state: HostState) -> list[ReplicaVersion]:
 def read_commit_extents(
     state: HostState, min_epoch: int, nodes: Collection[int] | None = None
 ) -> CommitExtents:
-    """Read the watermarks, and the logs of the replicas that were complete in `min_epoch`."""
+    """Read the watermarks and logs. `replicas` has those that were complete in `min_epoch`."""
     assignment = state.read_assignment()
     if assignment is None:
         return CommitExtents()
-    extents = CommitExtents(min_epoch, {}, {}, set(), {})
-    for node in range(len(assignment.layout.node_names)) if nodes is None else nodes:
+    layout = assignment.layout
+    extents = CommitExtents(
+        min_epoch,
+        rollback=read_record(get_rollback_path(state), str) or "",
+        epoch=layout.epoch,
+        epoch_id=layout.epoch_id,
+        is_forced=layout.is_forced,
+    )
+    for node in range(len(layout.node_names)) if nodes is None else nodes:
         paths = (
             get_watermark_path(state.directory, node),
             get_witness_path(state.mirror_directory, node),
         )
-        extents.acknowledged[node] = max(map(_read_watermark_sequence, paths))
+        frames = extents.witnessed_frames[node] = list(map(_read_watermark_frame, paths))
+        extents.acknowledged[node] = max(frames).sequence
         guards = (create_guard(state, node, is_mirror=is_mirror) for is_mirror in (False, True))
         sequences = (item.read_acknowledged_sequence(History()) for item in guards)
         extents.retained_sequences[node] = max(sequences)
     for directory, identity in _list_replicas(state, assignment):
         node, is_mirror = identity.node, directory.parent == state.mirror_directory
-        if node not in extents.acknowledged or identity.epoch < min_epoch:
+        if node not in extents.acknowledged:
             continue
         # Read these before the log, which they then never exceed. The marker precedes a catch-up.
         guard = create_guard(state, node, is_mirror=is_mirror)
         version, retained_version = guard.read_version(), guard.read_retained_version()
         sequence_records = guard.read_sequence_records()
-        if not (history := _read_history(directory)).sequence:
+        synced_frame = _read_watermark_frame(directory / STORE_SYNC_NAME)
+        history = confirm_synced_frame(_read_history(directory), identity.host, synced_frame)
+        frame = find_confirmed_frame(history, extents.witnessed_frames[node][0])
+        extents.confirmed_frames.setdefault(node, []).append(frame)
+        if not history.sequence or identity.epoch < min_epoch:
             continue
         is_restored = is_behind(history, retained_version)
         is_old = is_suspect(history, version, is_restored or guard.is_disk_old())

@@ -34,6 +34,21 @@ def list_awaited_hosts(heartbeats: Mapping[str, Heartbeat]) -> set[str]:
     return {name for heartbeat in heartbeats.values() for name in heartbeat.awaited_names}
 
 
+def list_uninformed_hosts(
+    layout: Layout, name: str, heartbeats: Mapping[str, Heartbeat]
+) -> list[HostEntry]:
+    """Return the hosts to which the site `name` announces the epoch of `layout`.
+
+    An omitted host has no heartbeat, so one daemon keeps telling it.
+    """
+    if not layout.has_voters() or layout.is_forced:
+        return []
+    names = {other for other, item in heartbeats.items() if item.known_epoch < layout.epoch}
+    is_first = name == layout.get_host_name(layout.node_hosts[0])
+    hosts = [host for host in layout.list_members() if host.name in names and host.name != name]
+    return hosts + (layout.retired_hosts if is_first else [])
+
+
 def _list_needed_hosts(layout: Layout, awaited_names: Collection[str]) -> set[str]:
     """Return the names of the hosts without which some node cannot advance."""
     indexes = {*layout.list_essential_hosts(), *list_recording_witnesses(layout)}

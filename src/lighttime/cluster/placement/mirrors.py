@@ -59,6 +59,27 @@ def list_unplanned_mirror_hosts(layout: Layout, has_served: bool) -> list[int]:
     return [] if has_served else [*range(len(layout.hosts))]
 
 
+def needs_deactivation(layout: Layout, planned: Layout) -> bool:
+    """Return whether the running nodes of `layout` could still invalidate the next epoch's plan.
+
+    They could start the clock, or a node on an omitted host could add a mirror on another one.
+    """
+    if layout.speed is None:
+        return False
+    return can_lose_read_quorum(layout, planned) or not (
+        planned.required_epoch == layout.epoch and planned.has_confirmed_frames
+    )
+
+
+def can_lose_read_quorum(layout: Layout, planned: Layout) -> bool:
+    names = {host.name for host in planned.hosts}
+    omitted = {
+        i for i, host in enumerate(layout.hosts) if not (host.name in names or host.voter_only)
+    }
+    has_omitted_node = not omitted.isdisjoint(layout.node_hosts)
+    return bool(layout.second_mirror_hosts) and has_omitted_node and len(omitted) > 1
+
+
 def place_second_mirrors(
     node_hosts: list[int], mirror_hosts: list[int], host_count: int
 ) -> list[int]:

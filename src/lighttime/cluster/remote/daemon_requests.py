@@ -209,6 +209,8 @@ class RequestServer:
                 return (
                     read_commit_extents(host.state, min_epoch, nodes) if host else CommitExtents()
                 )
+            case messages.RecordRollback(run_id, reason):
+                self._get_run(run_id).record_rollback(reason)
             case messages.ListReplicas(run_id):
                 return read_replica_versions(self._get_run(run_id).state)
             case messages.CheckInput(run_id):

@@ -118,6 +118,12 @@ class GetCommitExtents(RunRequest, frozen=True):
     nodes: list[int] | None = None  # None means all
 
 
+class RecordRollback(RunRequest, frozen=True):
+    """Another host has a confirmed commit that the run has lost."""
+
+    reason: str
+
+
 class GetInventory(RunRequest, frozen=True):
     """The reply is an `epochs.HostInventory`."""
 
@@ -224,6 +230,7 @@ AnyRequest = (
     | ExchangeHeartbeat
     | CheckRejoin
     | GetCommitExtents
+    | RecordRollback
     | GetInventory
     | ListReplicas
     | CollectStacks

@@ -174,6 +174,9 @@ class RemoteHost(DaemonClient):
         reply = self.send_request(messages.GetCommitExtents(self._run_id, min_epoch, nodes))
         return msgspec.msgpack.decode(reply, type=CommitExtents)
 
+    def record_rollback(self, reason: str) -> None:
+        self.send_request(messages.RecordRollback(self._run_id, reason))
+
     def list_replicas(self) -> list[ReplicaVersion]:
         reply = self.send_request(messages.ListReplicas(self._run_id))
         return msgspec.msgpack.decode(reply, type=list[ReplicaVersion])

@@ -34,6 +34,7 @@ from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
 from lighttime.cluster.remote.disk_check import check_disk, update_old_disk_marker
 from lighttime.cluster.remote.messages import StoredRun
 from lighttime.cluster.remote.remote_host import RemoteHost, probe_daemons
+from lighttime.cluster.remote.superseded_commits import report_lost_commits
 from lighttime.cluster.remote.voting_host import VotingHost
 from lighttime.migrations.host_files import migrate_stop_file
 from lighttime.migrations.unagreed_epochs import is_unagreed
@@ -312,6 +313,8 @@ class RunRegistry:
             if not record.layout.is_failover_of(layout):
                 host.end_epoch(layout.epoch)
         _logger.info("run %s: epoch %d is superseded", layout.run_id, layout.epoch)
+        arguments = host, assignment, self.key, self._closed
+        threading.Thread(target=report_lost_commits, args=arguments, daemon=True).start()
 
     def _confirm_assignment(self, host: VotingHost) -> bool:
         """Return whether the host's epoch is current. Deactivate the run if it is outdated."""

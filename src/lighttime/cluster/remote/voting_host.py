@@ -3,15 +3,18 @@
 import contextlib
 import secrets
 import threading
+import time
 from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from lighttime.cluster.consensus.proposer import describe_duplicate_host
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import (
     Learn,
     Read,
+    Restore,
     Vote,
     VoterRequest,
     VoterState,
@@ -19,14 +22,16 @@ from lighttime.cluster.consensus.voter import (
 )
 from lighttime.cluster.consensus.voter_file import apply_durably, read_voter_state
 from lighttime.cluster.durable_files import write_record
-from lighttime.cluster.errors import retry_on_full_disk
+from lighttime.cluster.errors import RunError, retry_on_full_disk
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.command_log import CommandPublisher
+from lighttime.cluster.local.inventory import get_rollback_path
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.subprocesses import discard_unused_supervisor, spawn_supervisor
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment, Layout
+from lighttime.cluster.remote.remote_host import RemoteHost
 
 
 class VotingHost(LocalHost):
@@ -40,12 +45,15 @@ class VotingHost(LocalHost):
         self._voter_lock = threading.Lock()
         self._publisher = CommandPublisher(self.state)
         self._incarnation = secrets.token_hex(8)
+        self._start_time = time.monotonic()
         self._is_trusted = False
         self._voter_state: VoterState | None = None  # outlasts a restore of the files in place
         self._confirmed_record: EpochRecord | None = None
         self._installed_epoch: int | None = None  # since this object was constructed
 
     def ask_voter(self, request: VoterRequest) -> Vote | None:
+        if isinstance(request, Restore) and not self._is_trusted and self._installed_epoch is None:
+            self._check_recorded_address()
         with self._voter_lock:
             assignment = self.state.read_assignment()
             if assignment is None:
@@ -55,12 +63,34 @@ class VotingHost(LocalHost):
             state = merge_states([state, self._voter_state or state])
             name = layout.get_host_name(assignment.host)
             is_trusted = self._is_trusted or not layout.has_voters()  # no old disk can harm it
-            vote = Vote(name, state, is_trusted, self._incarnation)
+            uptime = time.monotonic() - self._start_time
+            vote = Vote(name, state, is_trusted, self._incarnation, uptime=uptime)
             vote = apply_durably(directory, vote, request)
             self._voter_state, self._is_trusted = vote.state, vote.is_trusted
             with contextlib.suppress(OSError):  # `restart_supervisor` repeats it
                 vote = replace(vote, hold_time=self._publish_record())
             return vote
+
+    def _check_recorded_address(self) -> None:
+        """Raise RunError if this disk is a copy, and its original answers."""
+        assignment = self.state.read_assignment()
+        if assignment is None or self._key is None or not assignment.layout.has_voters():
+            return
+        entry, vote = assignment.layout.hosts[assignment.host], None
+        original = RemoteHost(entry, self._key, self.state.run_id)
+        with contextlib.closing(original), contextlib.suppress(OSError, RunError):
+            vote = original.ask_voter(Read())
+        if vote and vote.name == entry.name and vote.incarnation != self._incarnation:
+            raise RunError(describe_duplicate_host(entry.name))
+
+    def record_rollback(self, reason: str) -> None:
+        """Fail the run, and make every later epoch need `resume --force`."""
+        with self.lock:
+            assignment = self.state.read_assignment()
+            if assignment and not assignment.layout.is_forced:
+                self.state.record_failure(reason)
+                path = get_rollback_path(self.state)
+                retry_on_full_disk(self.state.directory, partial(write_record, path, reason))
 
     def _publish_record(self) -> int | None:
         """Give the voter's commands and hold to the nodes. The caller holds `_voter_lock`."""

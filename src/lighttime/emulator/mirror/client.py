@@ -103,7 +103,7 @@ class MirrorClient(SessionClient):
                     state, host, progress[host], connection
                 ),
                 connect_mirror,
-                lambda: [host for host in self._addresses if host not in selection.replicas],
+                lambda: [a.host for a in self._candidates if a.host not in selection.replicas],
             )
         self._open_request = replace(self._open_request, term=state.term, nonce=state.nonce)
         self._members = state.members = selection.list_members(self._initial_members)
@@ -112,6 +112,7 @@ class MirrorClient(SessionClient):
         def record_sync(history: History) -> None:
             if self._guard is not None:
                 self._guard.record_version(history)
+            links.record_store_sync(history.sequence)
             first_sync.set()
 
         first_sync = threading.Event()

@@ -92,6 +92,8 @@ class MirrorLink(SessionClient):
         self._backlog_size = 0
         self._logged_sequence = 0  # the session began with the frames up to this one
         self._has_caught_up = False  # with them
+        self._store_sequence = 0  # the store has synced the frames up to this one
+        self._early_sequence = 0  # of a frame that was sent before that, until `StoreSynced`
 
     def start_thread(self) -> None:
         self._thread = threading.Thread(target=self._run_sessions, daemon=True)
@@ -108,6 +110,13 @@ class MirrorLink(SessionClient):
             if is_long and self._backlog_size > MAX_BACKLOG_SIZE:
                 self._backlog = None
             os.eventfd_write(self._wake_fd, 1)
+
+    def record_store_sync(self, sequence: int) -> None:
+        """The caller holds the writer's `replica_lock`."""
+        with self._lock:
+            self._store_sequence = sequence
+            if self._backlog is not None:
+                os.eventfd_write(self._wake_fd, 1)
 
     def close(self) -> None:
         super().close()
@@ -185,6 +194,7 @@ class MirrorLink(SessionClient):
             copy = replica.export_files() if frames is None else None
             pieces = replica.pieces.get_pieces() if frames is None else []
             self._logged_sequence, self._has_caught_up = replica.version.sequence, False
+            self._store_sequence, self._early_sequence = self._logged_sequence, 0
             with self._lock:
                 self._backlog, self._backlog_size = deque(frames or ()), 0
         if not needs_copy:
@@ -192,7 +202,8 @@ class MirrorLink(SessionClient):
         if copy is not None:
             self._send_copy(connection, copy, pieces)
         elif not frames:
-            self._record_sync(history.sequence)
+            send_message(connection, protocol.StoreSynced())
+            self._wait_for_reply(connection)
 
     def _find_missing_frames(self, history: History) -> list[Frame] | None:
         own = self._replica.get_history()
@@ -224,9 +235,12 @@ class MirrorLink(SessionClient):
                 yield file_range
 
         protocol.send_copy(connection, track_copy(verify_ranges(), self._progress.record_step))
+        self._wait_for_reply(connection)
+        self._incomplete_pieces.update(unsent.values())
+
+    def _wait_for_reply(self, connection: BlockingConnection) -> None:
         while not self._receive_reply(connection):
             pass
-        self._incomplete_pieces.update(unsent.values())
 
     def _send_pieces(self, connection: BlockingConnection, pieces: list[Piece]) -> list[Piece]:
         """Send the intact ones of `pieces`, and return the others."""
@@ -248,6 +262,9 @@ class MirrorLink(SessionClient):
         while True:
             if connection.wait_until_readable(0):
                 unanswered_count -= self._receive_reply(connection)
+            elif 0 < self._early_sequence <= self._store_sequence:
+                self._early_sequence = 0
+                send_message(connection, protocol.StoreSynced())
             elif frames := self._take_frames(unanswered_count < _MAX_UNANSWERED_COUNT):
                 self._send_frames(connection, frames)
                 unanswered_count += 1
@@ -267,6 +284,7 @@ class MirrorLink(SessionClient):
                 raise ConnectionAbortedError(f"it lags by over {MAX_BACKLOG_SIZE >> 20} MiB of log")
             durable_sequence = max(self._writer.durable_sequence, self._replica.confirmed_sequence)
             frames: list[Frame] = []
+            can_send = can_send and not self._early_sequence
             while can_send and backlog and len(frames) < _MAX_BATCH_LENGTH:
                 if frames and backlog[0].sequence > durable_sequence:
                     break
@@ -284,7 +302,9 @@ class MirrorLink(SessionClient):
                     message = f"a payload of log frame {frame.sequence} fails its checksum"
                     raise CorruptStoreError(message)
                 self._incomplete_pieces.update(unsent)
-        send_message(connection, protocol.Append(frames))
+        is_synced = frames[-1].sequence <= self._store_sequence
+        self._early_sequence = 0 if is_synced else frames[-1].sequence
+        send_message(connection, protocol.Append(frames, is_synced))
 
     def _receive_reply(self, connection: BlockingConnection) -> bool:
         """Return whether the next message has answered a request."""

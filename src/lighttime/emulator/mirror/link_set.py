@@ -87,6 +87,10 @@ class LinkSet:
         for watch in self._watches:
             watch.link.enqueue_frame(frame)
 
+    def record_store_sync(self, sequence: int) -> None:
+        for watch in self._watches:
+            watch.link.record_store_sync(sequence)
+
     def list_addresses(self) -> list[MirrorAddress]:
         """The mirrors that can commit are first."""
         watches = sorted(self._watches, key=self._can_commit, reverse=True)

@@ -67,6 +67,11 @@ class Append(_Message):
     """The next frames; a `FileRange` for each new piece precedes them. The reply is `Synced`."""
 
     frames: Annotated[list[Frame], msgspec.Meta(min_length=1)]
+    is_synced: bool = True  # by the store; otherwise the reply follows `StoreSynced`
+
+
+class StoreSynced(_Message):
+    """The store has synced all frames of the mirror. The reply is `Synced`."""
 
 
 class Synced(_Message):
@@ -116,6 +121,7 @@ class OpenWitness(_Message):
 
 class Witnessed(_Message):
     frame: FrameId  # the witness has synced it
+    sequence: int = 0  # of the last frame of the `RecordHistory` that this answers
 
 
 class RecordHistory(_Message):
@@ -133,7 +139,7 @@ class _Chunk(_Message):
 
 _CopyMessage = Fetch | FetchPieces | BeginCopy | FileRange | EndCopy
 _OpenMessage = Open | Opened | TermRejected | Refused
-_FrameMessage = Append | Synced | DiskStatus | Verifying
+_FrameMessage = Append | StoreSynced | Synced | DiskStatus | Verifying
 _WitnessMessage = OpenWitness | Witnessed | RecordHistory
 Message = _OpenMessage | Failed | _FrameMessage | _CopyMessage | _WitnessMessage
 

@@ -37,7 +37,7 @@ from lighttime.store.identity import (
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame
 from lighttime.store.pieces import REMOVED
-from lighttime.store.quorum import ReplicaState, is_rolled_back
+from lighttime.store.quorum import ReplicaState, confirm_synced_frame, is_rolled_back
 from lighttime.store.replica import (
     VERIFY_INTERVAL_SECONDS,
     Replica,
@@ -46,6 +46,7 @@ from lighttime.store.replica import (
     read_stored_pieces,
 )
 from lighttime.store.restore_guard import RestoreGuard
+from lighttime.store.watermark import Watermark, read_watermark
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError
 from lighttime.transport.gateway import create_service_listener
 from lighttime.transport.sockets import accept_socket
@@ -201,6 +202,8 @@ class _Session:
         file_io.create_entry(directory, file_io.create_directory)
         self._owner_path = directory / "owner"
         self._owner_fd = file_io.open_or_create_file(self._owner_path)
+        self._store_sync_path = directory / layout.STORE_SYNC_NAME
+        self._store_sync = Watermark(self._store_sync_path, is_synced=False)
         self._owner = b""
         self._identity = ReplicaIdentity("", 0, "", NO_EPOCH)
         self._replica: Replica | None = None
@@ -240,6 +243,7 @@ class _Session:
     def close(self) -> None:
         """Release the lock, which a failed request still holds."""
         os.close(self._owner_fd)
+        self._store_sync.close()
 
     def _verify_files(self, replica: Replica) -> None:
         """Raise CorruptStoreError if another process has changed the files, as a restore does.
@@ -293,6 +297,8 @@ class _Session:
         if term is not None:
             send_message(self._connection, protocol.TermRejected(term))
             return False
+        frame = read_watermark(self._store_sync_path)
+        history = confirm_synced_frame(history, self._identity.host, frame)
         state = ReplicaState(history, self._identity.epoch, self._identity.host)
         state = self._inspect_state(state, request)
         self._owner = _OWNER.pack(_OWNER_MAGIC, *candidate, secrets.randbits(64))
@@ -305,8 +311,6 @@ class _Session:
             self._record_payload_mtime(self._replica)
             damaged_pieces = self._replica.find_damaged_pieces()
         self._identity = msgspec.structs.replace(self._identity, host=request.host)
-        if self._replica is not None and history.get_version()[:2] == candidate[:2]:
-            self._record_sync(self._replica)  # the node takes the reply for `Synced`
         send_message(self._connection, protocol.Opened(state, damaged_pieces))
         return True
 
@@ -335,9 +339,10 @@ class _Session:
         return History() if self._replica is None else self._replica.get_history()
 
     def _record_sync(self, replica: Replica) -> None:
-        """Name the epoch in which `replica` is complete in its identity, and update the guard."""
+        """Record that `replica` is complete in its epoch, and that the store has all its frames."""
         self._verify_files(replica)
         history = replica.get_history()
+        self._store_sync.write_frame(history.identify_frame(history.sequence))
         if history.get_epoch() not in (NO_EPOCH, self._identity.epoch):
             self._identity = msgspec.structs.replace(self._identity, epoch=history.get_epoch())
             write_identity(self._directory, self._identity)
@@ -349,13 +354,14 @@ class _Session:
         self._record_sync(replica)
         send_message(self._connection, protocol.Synced(replica.version.sequence))
 
-    def _append_frames(self, replica: Replica, frames: list[Frame]) -> None:
+    def _append_frames(self, replica: Replica, frames: list[Frame], is_synced: bool) -> None:
         if self._is_payload_dirty:
             file_io.sync_file(replica.payload_fd)
             self._is_payload_dirty = False
         replica.append_frames(frames)
         self._report_disk_status(replica)
-        self._acknowledge_frames(replica)
+        if is_synced:
+            self._acknowledge_frames(replica)
         for position, size, checksum in chain.from_iterable(f.piece_changes for f in frames):
             is_freed = checksum == REMOVED and size >= MIN_BACKING_SIZE
             # A later one of `frames` may have reused the extent.
@@ -367,11 +373,13 @@ class _Session:
     def _handle_request(self, request: protocol.Message) -> None:
         replica, staging = self._replica, self._staging
         match request:
-            case protocol.Append(frames) if replica and all(
+            case protocol.Append(frames, is_synced) if replica and all(
                 frame.sequence == sequence
                 for sequence, frame in enumerate(frames, replica.version.sequence + 1)
             ):
-                self._append_frames(replica, frames)
+                self._append_frames(replica, frames, is_synced)
+            case protocol.StoreSynced() if replica:
+                self._acknowledge_frames(replica)
             case FileRange() if staging:
                 layout.stage_ranges(staging, [request])
             case FileRange(layout.PAYLOAD_NAME, offset, data) if replica:

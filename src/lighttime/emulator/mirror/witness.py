@@ -66,7 +66,8 @@ def serve_witness(
             message = receive_message(connection)
         if not isinstance(message, protocol.RecordHistory):
             raise protocol.create_order_error(message)
-        send_message(connection, protocol.Witnessed(file.record_history(message.history)))
+        frame = file.record_history(message.history)
+        send_message(connection, protocol.Witnessed(frame, message.history.sequence))
         while not connection.wait_until_readable(VERIFY_INTERVAL_SECONDS):
             file.record_history(message.history)  # a restore may have changed the file
 
@@ -158,7 +159,7 @@ class WitnessClient(SessionClient):
             is_first_reply = True
             while True:
                 reply = check_reply(receive_message(connection), protocol.Witnessed)
-                writer.record_witnessed_sequence(reply.frame.sequence)
+                writer.record_witnessed_sequence(reply.sequence)
                 if is_first_reply:  # only now has the witness shown that it can write
                     is_first_reply = False
                     self._record_success()
