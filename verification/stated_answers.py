@@ -160,23 +160,34 @@ def check_requests(seed: int) -> Iterator[Check]:
 
 
 def _fit_deadlines(mission: Mission) -> Scenario | None:
-    """Return `mission` with a deadline that its own seed just meets, if that delivers all."""
-    rows = mission.submissions + mission.keys["flows"]
+    """Return `mission` with deadlines that its own seed just meets, if that delivers everything."""
     for row in mission.submissions:
         row["deadline (s)"] = mission.keys["end"]
         row["size (B)"] //= 4
     if not (outcome := replay_scenario(mission.load_scenario())).is_complete:
         return None
-    for row in rows:
-        row["deadline (s)" if "size (B)" in row else "deadline"] = outcome.max_latency // SECOND + 9
+    deadlines = Counter[str]()
+    for item in outcome.classes:
+        deadlines[item.name] = max(deadlines[item.name], item.max_latency // SECOND + 20)
+    for row in mission.submissions:
+        row["deadline (s)"] = max(1, deadlines[row["flow"]])
+    for flow in mission.keys["flows"]:
+        flow["deadline"] = max(1, deadlines[flow["name"]])
     return mission.load_scenario()
 
 
 def check_confidence(seed: int, sample_count: int = 60) -> Iterator[Check]:
-    """Half of the seeds validate with the measurements of the scenario's own run."""
-    if not (scenario := _fit_deadlines(generate_mission(seed))):
+    """Half of the seeds validate with the measurements of the scenario's own run.
+
+    Half declare only a negligible risk of lost passes, which must not hide any other.
+    """
+    mission, random = generate_mission(seed), Random(f"confidence {seed}")
+    if random.random() < 0.5:
+        rules = mission.keys["error_model"].get("links", [])
+        mission.keys["error_model"] = {"lost": 0.0001, "links": rules}
+    if not (scenario := _fit_deadlines(mission)):
         return
-    runs = [measure_pilot_run(scenario)] * (Random(-seed).random() < 0.5)
+    runs = [measure_pilot_run(scenario)] * (random.random() < 0.5)
     model, findings = learn_from_runs(scenario, runs)
     if runs and not scenario.actual:
         yield "contradictions of its own run", "; ".join(findings.contradictions)

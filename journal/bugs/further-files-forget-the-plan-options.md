@@ -5,4 +5,5 @@
 - **Cause:** Neither the run's input nor the written files had `columns`, `two_way`, `rate`, `reverse_rate`, `delay` or the plan's first day number.
 - **Fix:** `ContactInputs` has them, and a written branch has `request_files`. They no longer revert when the scenario is taken back to before a change.
   Runs of 0.5.0 did not record them, and are read as before.
-- **Test:** The last two tests of `tests/scenario/test_change_order.py`.
+- **Same mistake:** `files.format` never held for added contacts or candidates.
+- **Test:** The tests `test_further_files_...` in `tests/scenario/test_change_order.py`.

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from lighttime import apply_changes
+from lighttime import apply_changes, build_scenario
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.changes import AddedContact, Change, change_scenario
@@ -177,6 +177,15 @@ def test_further_files_count_their_days_like_the_plan(tmp_path, convert_scenario
     option = convert_scenario(apply_changes(scenario, 500))
     rows = list_actual(apply_changes(option, add_contacts=tmp_path / "extra.csv"))
     assert rows[1][0] - rows[0][0] == 2 * 86_400
+
+
+def test_further_files_have_the_format_of_the_plan(tmp_path, convert_scenario):
+    (tmp_path / "plan.txt").write_text("a contact +100 +200 1 2 1000 1")
+    (tmp_path / "extra.txt").write_text("a contact +700 +800 1 2 1000 1")
+    scenario = build_scenario(tmp_path / "plan.txt", files={"format": "pycgr"}, end=1000)
+    option = convert_scenario(apply_changes(scenario, 500))
+    rows = list_actual(apply_changes(option, add_contacts=tmp_path / "extra.txt"), "1", "2")
+    assert rows == [(100, 200), (700, 800)]
 
 
 def test_backlog_cannot_be_dropped_at_the_start():

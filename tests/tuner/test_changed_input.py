@@ -31,6 +31,14 @@ def test_loss_of_an_added_pass_is_not_survived(tune):
     assert result.refusals[0].startswith("NOT survived")
 
 
+def test_node_whose_products_a_rule_has_moved_can_be_lost(tune):
+    contacts = list_passes((2000, 2400)) + list_passes((1500, 1600), node="rover", peer="orbiter")
+    products = [make_product("a", 1000), make_product("b", 1000, flow="maps") | {"source": "rover"}]
+    rules = [{"name": "a", "priority": "bulk"}]
+    result = tune(apply_changes(build_orbiter(contacts, products), 500, products=rules))
+    assert [item.missed_count for item in result.contingencies if item.kind == "node"] == [1]
+
+
 def test_named_products_are_the_deferred_ones(tune, tmp_path):
     sizes = [2_000_000, 2_000_000, 100_000, 1_500_000, 100_000]
     products = [make_product(f"s{i}", 1000 + i, size, 8000) for i, size in enumerate(sizes)]

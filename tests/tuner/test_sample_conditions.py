@@ -158,6 +158,14 @@ def test_scripted_change_is_not_measured_again(values):
     )
 
 
+def test_one_truncated_burst_is_no_segment_loss():
+    contacts, products = list_passes((100, 200), (1000, 1100)), [make_product("a", 50)]
+    fault = {"kind": "cut_short", "link": DOWNLINK, "at": 150, "duration": 74}
+    flown = build_orbiter(contacts, products, faults=[fault])
+    model, _ = learn_model(build_orbiter(contacts, products), flown)
+    assert not model.contacts.loss.any() and len(model.measured_outages[0][1])
+
+
 def test_loss_model_plugin_makes_samples_random():
     scenario = build_week()
     assert not SampleModel(scenario).is_random()

@@ -1,7 +1,7 @@
 """Reads the keys of a change: an option of `lighttime whatif`, or the `[branch]` of a scenario."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path
@@ -82,6 +82,16 @@ def resolve_link_types(contacts: ContactList, plan: Plan) -> ContactList:
     return replace(contacts, link_types=plan.link_types, link_type=np.array(indexes, np.int64))
 
 
+def _read_plan_file(path: Path, scenario: Scenario) -> ContactList:
+    """A file with the plan's extension has the plan's `format`, unless that finds no contact."""
+    options = scenario.plan_options
+    if options.format and path.suffix.lower() == scenario.plan_extension:
+        with suppress(InputError):
+            if len((contacts := read_contacts(path, options)).start):
+                return contacts
+    return read_contacts(path, options._replace(format=None))
+
+
 def read_contact_list(path: Path, scenario: Scenario) -> ContactList:
     """Read a plan file as the scenario reads its own, in plan times and on its node indexes.
 
@@ -91,7 +101,7 @@ def read_contact_list(path: Path, scenario: Scenario) -> ContactList:
     if scenario.time_reference:
         reference = np.isin(np.arange(len(nodes)), scenario.time_reference)
     aligner = ContactAligner(get_file_epoch(scenario), scenario.first_day, reference)
-    contacts = read_contacts(path, scenario.plan_options)
+    contacts = _read_plan_file(path, scenario)
     raise_problems(check_not_empty(contacts))
     return shift_times(aligner.align_contacts(contacts, nodes), -scenario.start)
 

@@ -147,3 +147,4 @@ class ContactInputs(msgspec.Struct, frozen=True, eq=False):
     candidate_contacts: tuple[NewContact, ...] = ()
     plan_options: PlanOptions = NO_OPTIONS
     first_day: int | None = None
+    plan_extension: str = ""

@@ -167,7 +167,7 @@ class _ScenarioLoader:
     def _get_plan_options(self) -> PlanOptions:
         files = self.table.files
         layout = (*files.columns.items(),), files.two_way, files.reverse_rate
-        return PlanOptions(None, files.rate, files.delay, (), *layout, is_main_plan=False)
+        return PlanOptions(files.format, files.rate, files.delay, (), *layout, is_main_plan=False)
 
     def _read_entries(
         self, key: str, struct_type: type[StructT], file_name: str | None = None
@@ -440,8 +440,15 @@ class _ScenarioLoader:
             message = f"columns: expected a list of 'COLUMN=TITLE', got {files.columns}"
             self.document.report_problem((*key_path, "request_files", "columns"), message)
             return scenario
-        options = PlanOptions(None, files.rate, files.delay, (), *layout, is_main_plan=False)
-        return replace(scenario, plan_options=options, first_day=files.first_day)
+        options = PlanOptions(
+            files.format, files.rate, files.delay, (), *layout, is_main_plan=False
+        )
+        return replace(
+            scenario,
+            plan_options=options,
+            first_day=files.first_day,
+            plan_extension=files.extension,
+        )
 
     def load_files(self) -> Scenario:
         files = self.table.files
@@ -514,6 +521,7 @@ class _ScenarioLoader:
             time_reference=() if reference is None else tuple(reference.nonzero()[0].tolist()),
             plan_options=self._get_plan_options(),
             first_day=self.first_day,
+            plan_extension=Path(files.planned_contacts).suffix.lower() if files.format else "",
         )
         scenario = reduce_to_usable_time(scenario, self.table.acquisition_time)
         scenario = self._apply_branches(self._add_candidates(shift_scenario(scenario, start)))

@@ -40,6 +40,7 @@ class Scenario:
     # For further plan files: the rate and delay of `[files]`, and the day number at the epoch.
     plan_options: PlanOptions = NO_OPTIONS
     first_day: int | None = None
+    plan_extension: str = ""  # `plan_options.format` holds for the files with this extension
     # The `[[changes]]`, by time, and then the `[branch]`. The other fields already have them all.
     scripted_changes: tuple[Branch, ...] = ()
     branch: Branch | None = None

@@ -144,6 +144,8 @@ class RequestFilesTable(msgspec.Struct):
     two_way: bool = False
     reverse_rate: Rate | None = None
     first_day: int | None = None
+    format: str | None = None
+    extension: str = ""  # of the files that have `format`
 
 
 class BranchTable(ChangeTable):

@@ -245,7 +245,8 @@ def _build_request_files(scenario: Scenario) -> schema.RequestFilesTable:
     options = scenario.plan_options
     columns = [f"{name}={title}" for name, title in options.columns]
     layout = columns, options.two_way, options.reverse_rate
-    return schema.RequestFilesTable(options.rate, options.delay, *layout, scenario.first_day)
+    others = scenario.first_day, options.format, scenario.plan_extension
+    return schema.RequestFilesTable(options.rate, options.delay, *layout, *others)
 
 
 def _format_branches(scenario: Scenario) -> tuple[list[schema.BranchTable], dict[str, str]]:

@@ -21,6 +21,7 @@ LOSS_UNIT: Final = 1400  # bytes per segment that a loss rate refers to
 # Consecutive lost segments are an outage if random loss explains them with less probability.
 OUTAGE_SIGNIFICANCE: Final = 1e-7
 MIN_ASSUMED_LOSS: Final = 1e-3
+MIN_TRUNCATED_EVENT_COUNT: Final = 6
 MIN_TIMED_AIRTIME: Final = 500  # nanoseconds per segment; rounding distorts a shorter one's rate
 RATE_RESOLUTION: Final = 0.005  # the relative change of the measured rate that ends a period
 
@@ -142,12 +143,17 @@ def estimate_links(
     size, received = pl.col("size"), pl.col("received")
     is_silent, pass_key = received == 0, ("link", "pass_start")
     is_unscripted = ~pl.col("has_scripted_loss")
-    received_share = (
-        received.filter(is_unscripted).sum() / size.filter(~is_silent & is_unscripted).sum()
+    events, is_outage = pl.col("segment_count") / pl.col("event_length"), pl.col("is_outage")
+    lost_share = 1 - received / size
+    # A burst that lacks only a long head or tail would raise the rate with which it is compared.
+    span_share = (pl.col("last_end") - pl.col("first_start")) / (pl.col("end") - pl.col("start"))
+    is_truncated = (lost_share * events >= MIN_TRUNCATED_EVENT_COUNT) & (
+        (span_share - received / size) * events < 0.5
     )
+    is_typical = is_unscripted & ~is_silent & ~is_truncated
+    received_share = received.filter(is_typical).sum() / size.filter(is_typical).sum()
     observed_loss_rate = (1 - received_share).over("link").fill_nan(0)
     random_loss = pl.max_horizontal(observed_loss_rate, "loss", "scripted_loss", MIN_ASSUMED_LOSS)
-    events, is_outage = pl.col("segment_count") / pl.col("event_length"), pl.col("is_outage")
     log_probability = (events * pl.col("random_loss").log()).sum().over("stretch")
     bursts = (
         _mark_scripted_values(_match_bursts(plan, processing_delay, read_records), faults, plan.end)
@@ -163,7 +169,6 @@ def estimate_links(
         is_outage | is_outage.shift(1, fill_value=False) | is_outage.shift(-1, fill_value=False)
     )
     # A shorter outage silences no whole burst. This is the Chernoff bound of its Poisson count.
-    lost_share = 1 - received / size
     deviance = events * (lost_share * ((lost_share / random_loss).log() - 1) + random_loss)
     is_cut = (lost_share > random_loss) & (deviance > -math.log(OUTAGE_SIGNIFICANCE))
     is_clear = ~(is_near_outage | pl.col("is_cut")) & is_unscripted

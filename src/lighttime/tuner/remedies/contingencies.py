@@ -160,6 +160,15 @@ def _list_temporary_crashes(plan: Plan, outcome: Outcome) -> list[Change]:
     ]
 
 
+def _compute_latency_ratio(before: Outcome, after: Outcome) -> float:
+    """Return `Contingency.latency_ratio`. A lost node takes the classes of its product rules."""
+    latencies = {(item.name, item.priority): item.max_latency for item in after.classes}
+    return max(
+        latencies.get((item.name, item.priority), 0) / item.max_latency if item.max_latency else 1
+        for item in before.classes
+    )
+
+
 @dataclass(frozen=True)
 class SingleLosses:
     """Stresses the scenario itself, where a replay of the given settings shows it to depend."""
@@ -308,10 +317,7 @@ class SingleLosses:
                 outcome.missed_count,
                 outcome.missed_bytes,
                 outcome.max_latency,
-                max(
-                    after.max_latency / before.max_latency if before.max_latency else 1
-                    for before, after in zip(baseline.classes, outcome.classes, strict=True)
-                ),
+                _compute_latency_ratio(baseline, outcome),
             )
             for sample, outcome in measure_samples(self.runner, _LABEL, settings, samples).items()
             if sample.stress

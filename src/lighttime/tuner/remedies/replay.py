@@ -8,14 +8,15 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from lighttime.plan.model import Plan
 from lighttime.replay.outcome import Outcome
 from lighttime.replay.ranking import Comparison, compute_miss_score
 from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.scenario.branch_input import list_sample_seeds
+from lighttime.scenario.branches import get_past_scenario
 from lighttime.scenario.changes import Attempt, Change, RemedyReport, SeedTest, change_settings
 from lighttime.scenario.intervals import overlay_contacts
+from lighttime.scenario.model import Scenario
 from lighttime.scenario.rebuild import rebuild_scenario
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.unavailable_time import get_present
@@ -74,11 +75,12 @@ def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> Candidate
     )
 
 
-def _summarize_attempt(plan: Plan, changes: Combination, outcome: Outcome) -> Attempt:
-    counts = outcome.undelivered_counts
-    if len(counts) < len(plan.flows):
+def _summarize_attempt(scenario: Scenario, changes: Combination, outcome: Outcome) -> Attempt:
+    counts, plan = outcome.undelivered_counts, get_past_scenario(scenario, 0).plan
+    if len(counts) < len(scenario.plan.flows):  # the flows of product rules are last
         written_counts = iter(counts)
         counts = [next(written_counts) if is_written_flow(plan, flow) else 0 for flow in plan.flows]
+        counts += written_counts
     return Attempt(
         changes,
         outcome.offered_bytes,
@@ -224,7 +226,7 @@ def try_remedies(
         if reductions[-1].changes and experiment.seeks_delivery and run_config.actual.loss.any():
             seed_test = _test_further_seeds(experiment, reductions[-1].changes)
     attempts = {
-        key: _summarize_attempt(run_config.plan, key, item) for key, (item,) in results.items()
+        key: _summarize_attempt(model.scenario, key, item) for key, (item,) in results.items()
     }
     baseline = attempts.pop((), None)
     best, best_settings = (attempts.get(reductions[index].changes) for index in (-1, 0))

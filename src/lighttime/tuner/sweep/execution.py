@@ -23,6 +23,7 @@ from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_contacts
 from lighttime.scenario.traffic_limit import may_exceed_traffic_limit
+from lighttime.tuner.remedies.later_settings import describe_overrides
 from lighttime.tuner.scenario_source import is_run_directory, load_scenario_or_run
 from lighttime.tuner.sweep.minimum import MinimumSearch, find_minimums, list_unseen_samples
 from lighttime.tuner.sweep.output import OUTPUT_NAMES, SCENARIOS_NAME, build_frame, write_outputs
@@ -179,6 +180,8 @@ def sweep_scenario(
     for warning in describe_unused_patterns(next(iter(variants.values())), scenario.plan):
         if warning not in old_warnings:
             observer.show_message(f"warning: {warning}")
+    for warning in describe_overrides(scenario) if len(variants) > 1 else ():
+        observer.show_message(f"warning: {warning}")
     for settings, load in product(variants.values(), loads):
         _check_load(scenario, settings, load)
     for settings in variants.values() if scenario.backlog_lines else ():
