@@ -108,7 +108,7 @@ class NodeConnection:
             self._unanswered.append((encode_message(request), *payloads))
             if self._connection is not None:
                 try:
-                    self._connection.send(*self._unanswered[-1])
+                    self._connection.send(*self._unanswered[-1], on_stall=self._check_stall)
                 except OSError:
                     self._disconnect()
 
@@ -120,6 +120,7 @@ class NodeConnection:
             reply, payloads = decode_message(self._receive_message(), REPLY_DECODER)
             self._unanswered.popleft()
         if isinstance(reply, Failure):
+            self._handle_failure(reply)
             raise create_error(reply)
         self._record_frame(reply.frame)
         if not isinstance(reply, reply_type):
@@ -127,11 +128,11 @@ class NodeConnection:
         return reply, payloads
 
     def end_call(self) -> None:
-        """Send `EndCall` if there is a connection. Without one, no receiver is active."""
+        """Send `EndCall` if there is a connection. Its loss has ended the call too."""
         with self._lock:
             if self._connection is not None:
                 try:
-                    self._connection.send(encode_message(EndCall()))
+                    self._connection.send(encode_message(EndCall()), on_stall=self._check_stall)
                 except OSError:
                     self._disconnect()
 
@@ -158,6 +159,12 @@ class NodeConnection:
         self._locator = NodeLocator(self._run_directory, self._node)
         self._unanswered.clear()
         self._disconnect()
+
+    def _complete_greeting(self, hello: Hello) -> None:
+        """Let a subclass set further fields of `hello`."""
+
+    def _handle_failure(self, failure: Failure) -> None:
+        """Let a subclass inspect a reply before it is raised as an error."""
 
     def _check_open(self) -> None:
         if self.is_closed:
@@ -205,16 +212,21 @@ class NodeConnection:
     def _wait_for_message(self, connection: BlockingConnection) -> memoryview:
         start_time = time.monotonic()
         deadline = start_time + self.timeout + MAX_WAIT_SECONDS
-        while True:
-            self._check_open()
-            self._check_epoch()
-            timeout = min(EPOCH_CHECK_SECONDS, max(0, deadline - time.monotonic()))
-            if connection.wait_until_readable(timeout):
-                return connection.receive_view()
-            if time.monotonic() >= deadline:
-                raise TimeoutError("timed out")
-            if time.monotonic() - start_time >= SEARCH_DELAY_SECONDS:
-                self._check_other_hosts()
+        self._check_epoch()
+        while not connection.wait_until_readable(
+            min(EPOCH_CHECK_SECONDS, max(0, deadline - time.monotonic()))
+        ):
+            self._check_stall(time.monotonic() - start_time)
+        return connection.receive_view(self._check_stall)
+
+    def _check_stall(self, stall_seconds: float) -> None:
+        """Raise if the client must leave a connection without progress for `stall_seconds`."""
+        self._check_open()
+        if stall_seconds >= self.timeout + MAX_WAIT_SECONDS:
+            raise TimeoutError("timed out")
+        self._check_epoch()
+        if stall_seconds >= SEARCH_DELAY_SECONDS:
+            self._check_other_hosts()
 
     def _check_other_hosts(self) -> None:
         """Leave a node that a failover has replaced. A destroyed host closes no connection."""
@@ -246,10 +258,10 @@ class NodeConnection:
         self._epoch = max(self._epoch, self._read_epoch())
         self._connection = connection = self._locator.connect_node()
         try:
-            connection.set_timeout(self.timeout + MAX_WAIT_SECONDS)
+            connection.set_timeout(EPOCH_CHECK_SECONDS)
             self._exchange_greetings(connection)
             for parts in self._unanswered:
-                connection.send(*parts)
+                connection.send(*parts, on_stall=self._check_stall)
         except BaseException:
             self._disconnect()
             raise
@@ -260,7 +272,8 @@ class NodeConnection:
         expected_node = (self._run_id, self._epoch, self._node)
         hello = Hello(PROTOCOL_VERSION, *expected_node, self._client_id, self._connection_count)
         hello.frame = self._seen_frames.get(self._node, NO_FRAME)
-        connection.send(encode_message(hello))
+        self._complete_greeting(hello)
+        connection.send(encode_message(hello), on_stall=self._check_stall)
         reply = None
         with contextlib.suppress(DecodeError):
             reply, _ = decode_message(self._wait_for_message(connection), REPLY_DECODER)

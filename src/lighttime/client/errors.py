@@ -54,6 +54,7 @@ _ERROR_TYPES: Final[dict[FailureReason, type[ClientError] | type[InputError]]] =
     "down": NodeDownError,
     "ended": RunEndedError,
     "busy": EndpointBusyError,
+    "replaced": EndpointBusyError,
     "rolled_back": RolledBackError,
 }
 

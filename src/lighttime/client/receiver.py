@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
-from typing import Final, Generic, Self, TypeVar
+from typing import Generic, Self, TypeVar
 
 from lighttime.client.connection import create_backoff, sleep_before_retry
 from lighttime.client.endpoints import RunEndedError
@@ -25,9 +25,6 @@ from lighttime.emulator.client_protocol import (
 )
 from lighttime.plan.errors import InputError
 
-# The node may not have noticed yet that the previous receiver has disconnected.
-BUSY_TIMEOUT_SECONDS: Final = 0.5
-
 ItemT = TypeVar("ItemT", Bundle, ExpiryReport)
 
 
@@ -35,7 +32,8 @@ class Receiver(Generic[ItemT]):
     """The only reader of an endpoint until `close`. Use it from one thread at a time.
 
     A receiver returns each item once, in the order of `number`. The node keeps every item until
-    it is acknowledged, and a new receiver starts after the last acknowledged one.
+    it is acknowledged, and a new receiver starts after the last acknowledged one. If another one
+    takes the endpoint while this one is disconnected, all later calls raise `EndpointBusyError`.
     """
 
     def __init__(
@@ -52,8 +50,10 @@ class Receiver(Generic[ItemT]):
         self._is_continuous = False  # it has waited without a timeout
         self._call_depth = 0
         self.acknowledged_number = 0
+        self._max_acknowledged_number = math.inf  # that this receiver can account for
         try:
             self._call_node(Receive(*self._mailbox, 0, 0, 0))
+            self._max_acknowledged_number = self.acknowledged_number
         except BaseException:
             self.close()
             raise
@@ -101,6 +101,7 @@ class Receiver(Generic[ItemT]):
     def acknowledge(self, last: ItemT | int) -> None:
         """Let the node delete an item, given itself or by its number, and all earlier items."""
         number = last.number if isinstance(last, Bundle | ExpiryReport) else operator.index(last)
+        self._max_acknowledged_number = max(self._max_acknowledged_number, number)
         self._call_node(Acknowledge(*self._mailbox, number))
 
     def get_store_version(self) -> str:
@@ -125,17 +126,25 @@ class Receiver(Generic[ItemT]):
         if self._connection.is_closed:
             raise ValueError("the receiver is closed")
         start_time, backoff = time.monotonic(), create_backoff()
+        busy_timeout = -1.0
         while True:
             try:
                 with self._track_call():
                     entries, payloads = self._connection.call_mailbox(request)
             except (EndpointBusyError, NodeDownError) as error:
-                is_busy = isinstance(error, EndpointBusyError)
-                timeout = BUSY_TIMEOUT_SECONDS if is_busy else self._connection.timeout
+                timeout = self._connection.timeout
+                if isinstance(error, EndpointBusyError):
+                    timeout = self._connection.busy_timeout
+                    if timeout != busy_timeout:
+                        start_time, busy_timeout = time.monotonic(), timeout
                 if time.monotonic() - start_time >= timeout:
                     raise
                 sleep_before_retry(backoff)
             else:
+                # The node cannot detect this for a forked receiver, which has a new identity.
+                known_number = max(self._max_acknowledged_number, self._received_number)
+                if entries.acknowledged_number > known_number:
+                    self._connection.raise_replaced(request)
                 self.acknowledged_number = entries.acknowledged_number
                 return entries, payloads
 

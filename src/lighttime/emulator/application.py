@@ -11,6 +11,8 @@ from lighttime.emulator.client_protocol import (
     Hello,
     MailboxKind,
     MailboxRequest,
+    create_busy_failure,
+    create_replaced_failure,
 )
 from lighttime.emulator.client_submissions import ClientSubmissions, DeferredDispatch
 from lighttime.emulator.context import STATUS_WALL_ORIGIN, NodeContext
@@ -18,6 +20,7 @@ from lighttime.emulator.descriptors import compute_max_client_descriptor
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
+from lighttime.emulator.relay_heartbeat import RelayMonitor
 from lighttime.plan.units import describe_duration
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.bp.payload_port import PayloadReadError
@@ -25,14 +28,17 @@ from lighttime.protocol.mailbox import (
     Mailbox,
     commit_active_services,
     get_active_services,
+    list_mailboxes_with_receivers,
     set_active_services,
 )
 from lighttime.store.interface import Store
 
 # A receiver that does not wait is active until this many checks, a second apart, find no request.
-# A count instead of a deadline, which would expire while the node is paused.
+# A count instead of a deadline, which would expire while the node is paused or unreachable.
+# The mailbox of a disconnected receiver stays reserved for as many checks.
 MAX_IDLE_CHECKS: Final = 5
 _IDLE_CHECK_SECONDS: Final = 1.0
+_ANONYMOUS: Final = (0, 0)  # the identity of a TCPCL session, or of a client up to release 0.5.0
 
 
 class MailboxOwner:
@@ -41,6 +47,10 @@ class MailboxOwner:
     def __init__(self, is_waiting: bool) -> None:
         self.is_waiting = is_waiting
         self.unsent_reply_count = 0
+        # As in `Hello`. The identity is the receiver's scope and ID.
+        self.identity: tuple[int, ...] = _ANONYMOUS
+        self.has_mailbox = False
+        self.closed_receiver_id = 0
 
 
 class ApplicationPort(MailboxReader):
@@ -56,6 +66,10 @@ class ApplicationPort(MailboxReader):
         self._observed_arrival_count = 0
         self._owners: dict[tuple[MailboxKind, int], MailboxOwner] = {}
         self._idle_counts = dict.fromkeys(get_active_services(node_loop.node.agent.journal), 0)
+        mailboxes = list_mailboxes_with_receivers(node_loop.node.agent.journal)
+        self._reservation_counts = dict.fromkeys(mailboxes, 0)  # checks since the disconnection
+        self._closed_mailboxes: set[tuple[MailboxKind, int]] = set()  # by their latest receivers
+        self._relay = RelayMonitor(context.runtime_directory)
         self.node_name = self._plan.nodes[context.node].name
         self.greeting = Hello(PROTOCOL_VERSION, context.run_id, context.epoch, context.node)
         neighbor_count = len(self._plan.get_neighbors(context.node))
@@ -104,8 +118,14 @@ class ApplicationPort(MailboxReader):
 
     def lock_mailbox(self, kind: MailboxKind, service: int, owner: MailboxOwner) -> bool:
         """Reserve a mailbox for `owner`; return False if another one has it."""
-        if self._owners.setdefault((kind, service), owner) is not owner:
-            return False
+        key = (kind, service)
+        if self._owners.get(key) is not owner:
+            if self.check_mailbox_access(kind, service, owner) is not None:
+                return False
+            self._owners[key] = owner
+            self._reservation_counts.pop(key, 0)
+            self._closed_mailboxes.discard(key)
+            self._store_receiver(kind, service, owner.identity)
         if kind == "bundles":
             self._idle_counts[service] = 0
             self._store_active_services()
@@ -113,15 +133,41 @@ class ApplicationPort(MailboxReader):
             self._schedule_idle_check()
         return True
 
+    def check_mailbox_access(
+        self, kind: MailboxKind, service: int, owner: MailboxOwner
+    ) -> Failure | None:
+        """Return why `owner`, which has not locked the mailbox, cannot lock it."""
+        key, endpoint = (kind, service), f"{self.node_name}:{service}"
+        latest = self.get_mailbox(kind, service).get_receiver() or owner.identity
+        if owner.has_mailbox and latest != owner.identity:
+            return create_replaced_failure(kind, endpoint)
+        if key in self._owners:
+            return create_busy_failure(kind, endpoint)
+        if latest in (owner.identity, _ANONYMOUS) or key in self._closed_mailboxes:
+            return None
+        if latest[0] == owner.identity[0]:  # `owner` can tell whether the latest one is open
+            is_reserved = latest[1] != owner.closed_receiver_id
+        else:
+            is_reserved = key in self._reservation_counts
+        return create_busy_failure(kind, endpoint, latest[1]) if is_reserved else None
+
     def release_mailboxes(self, owner: MailboxOwner) -> None:
-        for key, current_owner in list(self._owners.items()):
-            if current_owner is owner:
-                del self._owners[key]
-                if key[0] == "bundles" and self.is_starting():
-                    self._idle_counts[key[1]] = 0  # the node has closed it, so it may reconnect
-                elif key[0] == "bundles":
-                    # The caller may be a durability callback, which must not start a request.
-                    self._node_loop.loop.call_later(0, partial(self._deactivate_service, key[1]))
+        """End the locks of an `owner` that will not return."""
+        for key in self._unlock_mailboxes(owner):
+            self._closed_mailboxes.add(key)
+            if key[0] == "bundles" and self.is_starting():
+                self._idle_counts[key[1]] = 0  # the node has closed it, so it may reconnect
+            elif key[0] == "bundles":
+                # The caller may be a durability callback, which must not start a request.
+                self._node_loop.loop.call_later(0, partial(self._deactivate_service, key[1]))
+
+    def reserve_mailboxes(self, owner: MailboxOwner) -> None:
+        """Keep the mailboxes and the bundles of an `owner` that has only lost its connection."""
+        for key in self._unlock_mailboxes(owner):
+            self._reservation_counts[key] = 0
+            if key[0] == "bundles" and (owner.is_waiting or owner.unsent_reply_count):
+                self._idle_counts[key[1]] = 0
+            self._schedule_idle_check()
 
     def get_mailbox(self, kind: MailboxKind, service: int) -> Mailbox:
         return self._node_loop.node.agent.delivery.get_mailbox(kind, service)
@@ -170,6 +216,23 @@ class ApplicationPort(MailboxReader):
         # The event at the admission time advertises the freed storage.
         self._dispatch.schedule_dispatch(self._node_loop.node.agent)
 
+    def _unlock_mailboxes(self, owner: MailboxOwner) -> list[tuple[MailboxKind, int]]:
+        keys = [key for key, current_owner in self._owners.items() if current_owner is owner]
+        for key in keys:
+            del self._owners[key]
+        return keys
+
+    def _store_receiver(self, kind: MailboxKind, service: int, identity: tuple[int, ...]) -> None:
+        """Record `identity` before its first reply. After the plan's end, it gets no entries."""
+        node, mailbox = self._node_loop.node, self.get_mailbox(kind, service)
+        if (mailbox.get_receiver() or _ANONYMOUS) == identity:
+            return
+        if self._dispatch.admission_time >= 0:
+            mailbox.set_receiver(identity)
+        elif not node.has_started:
+            mailbox.commit_receiver(identity)
+            node.committer.write_commit(node.now, True)
+
     def _notify_arrivals(self) -> None:
         agent = self._node_loop.node.agent
         count = agent.delivery.client_arrival_count
@@ -193,13 +256,20 @@ class ApplicationPort(MailboxReader):
         agent = self._node_loop.node.agent
         stored = get_active_services(agent.journal)
         has_work = stored or self._idle_counts or agent.delivery.unreadable_ranges
-        if has_work and not self._has_idle_timer:
+        if (has_work or self._reservation_counts) and not self._has_idle_timer:
             self._has_idle_timer = True
             self._node_loop.loop.call_later(_IDLE_CHECK_SECONDS, self._check_idle_receivers)
 
     def _check_idle_receivers(self) -> None:
         self._has_idle_timer = False
-        if self._node_loop.node.has_started and self._context.status[STATUS_WALL_ORIGIN]:
+        is_reachable = self._relay.check_reachability() and not self.is_starting()
+        if is_reachable:
+            self._reservation_counts = {
+                key: count + 1
+                for key, count in self._reservation_counts.items()
+                if count < MAX_IDLE_CHECKS
+            }
+        if is_reachable and self._node_loop.node.has_started:
             for (kind, service), owner in self._owners.items():
                 if kind == "bundles" and (owner.is_waiting or owner.unsent_reply_count):
                     self._idle_counts[service] = 0

@@ -47,6 +47,7 @@ FailureReason = Literal[
     "down",
     "ended",
     "busy",
+    "replaced",
     "rolled_back",
 ]
 MessageT = TypeVar("MessageT")
@@ -78,7 +79,7 @@ class Hello(Message):
     The request names the node that the client expects, and the reply the one that it has reached.
     A connection ends the connection with the same `client_id` and a lower `connection_number`.
     `frame` is, in a reply of any type, the last durable frame of the node's store; in the request,
-    it is the latest one that the client has seen.
+    it is the latest one that the client has seen. Releases up to 0.5.0 ignore the later fields.
     """
 
     version: int
@@ -88,6 +89,10 @@ class Hello(Message):
     client_id: bytes = b""
     connection_number: int = 0
     frame: FrameId = NO_FRAME
+    receiver_scope: Natural = 0  # receivers of one scope can tell whether the others are open
+    receiver_id: Natural = 0
+    has_mailbox: bool = False  # the receiver has had a reply, so no other may have read since
+    closed_receiver_id: Natural = 0  # a receiver of its scope that is no longer open
 
     def is_served_by(self, reply: "Hello") -> bool:
         """Return whether `reply` is from the expected node, in that epoch or a later one."""
@@ -153,10 +158,13 @@ class Download(Message):
 class EndCall(Message):
     """A receiver is active from each mailbox request until it sends this. There is no reply."""
 
+    is_closing: bool = False  # it also gives up its mailbox
+
 
 class Failure(Message):
     reason: FailureReason
     text: str
+    receiver_id: int = 0  # with "busy": the disconnected receiver for which the mailbox is reserved
 
 
 class Accepted(Message):
@@ -223,6 +231,18 @@ def get_client_socket_path(runtime_directory: Path, node_index: int) -> Path:
 def create_digest(offer: Offer) -> xxh3_64:
     """Return the hash that, updated with the payload, is stored with the offer's key."""
     return xxh3_64(msgspec.msgpack.encode(offer))
+
+
+def create_busy_failure(kind: MailboxKind, endpoint: str, receiver_id: int = 0) -> Failure:
+    return Failure("busy", f"another receiver is reading the {kind} of {endpoint}", receiver_id)
+
+
+def create_replaced_failure(kind: MailboxKind, endpoint: str) -> Failure:
+    return Failure(
+        "replaced",
+        f"another receiver has taken the {kind} of {endpoint} while this one was disconnected, "
+        "and may also have got those that this one had not acknowledged",
+    )
 
 
 def describe_oversized_payload(

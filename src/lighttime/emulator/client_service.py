@@ -66,13 +66,15 @@ class ClientConnection(Connection):
         else:
             if isinstance(request, EndCall):
                 self._owner.is_waiting = False
+                if request.is_closing:
+                    self._port.release_mailboxes(self._owner)
             else:
                 self._owner.is_waiting = True
                 self.handle_request(request, payloads, may_wait=True)
 
     def on_close(self, error: OSError | None) -> None:
         self._end_requests()
-        self._port.release_mailboxes(self._owner)
+        self._port.reserve_mailboxes(self._owner)
 
     def handle_request(
         self, request: Request, payloads: memoryview | None = None, *, may_wait: bool
@@ -94,9 +96,9 @@ class ClientConnection(Connection):
         elif isinstance(request, FinishUpload):
             self._send_result(submissions.finish_upload(self, request, failure))
         elif not self._port.lock_mailbox(request.kind, request.service, self._owner):
-            endpoint = f"{self._port.node_name}:{request.service}"
-            text = f"another receiver is reading the {request.kind} of {endpoint}"
-            self._send_reply(Failure("busy", text))
+            refusal = self._port.check_mailbox_access(request.kind, request.service, self._owner)
+            assert refusal is not None
+            self._send_reply(refusal)
         elif failure is None:
             reply, parts = self._port.answer_request(request)
             self._reply_or_wait(request, reply, parts, may_wait)
@@ -124,6 +126,9 @@ class ClientConnection(Connection):
                 previous.close()
                 previous._end_requests()
                 self._owner = previous._owner
+            self._owner.identity = (hello.receiver_scope, hello.receiver_id)
+            self._owner.has_mailbox = hello.has_mailbox
+            self._owner.closed_receiver_id = hello.closed_receiver_id
             self._hello = hello
             self._service.connections[hello.client_id] = self
         self._send_reply(self._port.greeting)

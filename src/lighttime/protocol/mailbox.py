@@ -26,6 +26,19 @@ class Mailbox:
     def get_entry(self, number: int) -> tuple[int, ...]:
         return self._journal.values[f"{self._name}/{number}"]
 
+    def get_receiver(self) -> tuple[int, ...]:
+        """Return the scope and the ID of the latest receiver, or () if none is recorded."""
+        return self._journal.values.get(f"{self._name}/receiver", ())
+
+    def set_receiver(self, identity: tuple[int, ...]) -> None:
+        self._journal.set_value(f"{self._name}/receiver", identity)
+        self._journal.request_sync()
+
+    def commit_receiver(self, identity: tuple[int, ...]) -> None:
+        """Like `set_receiver`, in the last commit point. A node that is down makes no new one."""
+        name = f"{self._name}/receiver"
+        self._journal.values[name] = self._journal.committed_values[name] = identity
+
     def append(self, entry: tuple[int, ...]) -> None:
         number = self._journal.increment_counter(f"{self._name}/last") + 1
         self._journal.set_value(f"{self._name}/{number}", entry)
@@ -80,6 +93,12 @@ def unregister_external_bundle(journal: Journal, header: Header, sequence: int) 
     name = _get_external_name(header)
     if journal.values.get(name) == (header.stream, sequence):
         journal.set_value(name, ())
+
+
+def list_mailboxes_with_receivers(journal: Journal) -> list[tuple[str, int]]:
+    """Return the kind and the service of each mailbox that has a recorded receiver."""
+    names = [name.split("/") for name in journal.values if name.endswith("/receiver")]
+    return [(parts[0], int(parts[1])) for parts in names]
 
 
 def get_active_services(journal: Journal) -> tuple[int, ...]:

@@ -5,6 +5,8 @@ import select
 import socket
 import time
 from collections import deque
+from collections.abc import Callable
+from functools import partial
 from typing import Self
 
 from lighttime.store.interface import Buffer
@@ -24,6 +26,23 @@ from lighttime.transport.sockets import (
     set_deadline,
 )
 from lighttime.transport.tls import TlsSession
+
+# Called after each timeout of a socket, with the seconds since the transfer's last progress. It
+# raises an exception to end the transfer, or returns to continue it.
+StallHandler = Callable[[float], None]
+
+
+def _transfer_bytes(transfer: Callable[[], int], on_stall: StallHandler | None) -> int:
+    if on_stall is None:
+        return transfer()
+    start_time = time.monotonic()
+    while True:
+        try:
+            return transfer()
+        except TimeoutError as error:
+            if error.errno is not None:  # the kernel has ended the connection
+                raise
+        on_stall(time.monotonic() - start_time)
 
 
 class PeerClosedError(ConnectionResetError):
@@ -86,31 +105,29 @@ class BlockingConnection:
         """Fail a TCP connection whose peer host has not acknowledged anything for `seconds`."""
         self._stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(seconds * 1000))
 
-    def send(self, *parts: Buffer) -> None:
+    def send(self, *parts: Buffer, on_stall: StallHandler | None = None) -> None:
         """Send the concatenation of `parts` as one message."""
         size = sum(map(len, parts))
         check_message_size(size)
         if self._session is not None:
             for records in self._session.encrypt_parts((HEADER.pack(size), *parts)):
-                self._stream.sendall(records, socket.MSG_NOSIGNAL)
-            return
-        unsent: deque[Buffer] = deque((HEADER.pack(size), b"".join(parts)))
-        while unsent:
-            remove_sent_bytes(unsent, self._stream.sendmsg(unsent, (), socket.MSG_NOSIGNAL))
+                self._write_socket(deque((records,)), on_stall)
+        else:
+            self._write_socket(deque((HEADER.pack(size), b"".join(parts))), on_stall)
 
     def receive(self) -> bytes:
         """Return the next message. Raise ConnectionError at the end of the stream."""
         return bytes(self.receive_view())
 
-    def receive_view(self) -> memoryview:
+    def receive_view(self, on_stall: StallHandler | None = None) -> memoryview:
         """Like `receive`, without a copy. The view stays valid."""
         if self._body is None:
-            self._fill_buffer(self._header)
+            self._fill_buffer(self._header, on_stall)
             (size,) = HEADER.unpack(self._header)
             if size > MAX_MESSAGE_SIZE:
                 raise create_frame_size_error(size, MAX_MESSAGE_SIZE)
             self._body = bytearray(size)
-        self._fill_buffer(self._body)
+        self._fill_buffer(self._body, on_stall)
         body, self._body = memoryview(self._body), None
         return body
 
@@ -122,24 +139,29 @@ class BlockingConnection:
     def close(self) -> None:
         self._stream.close()
 
-    def _fill_buffer(self, buffer: bytearray) -> None:
+    def _write_socket(self, unsent: deque[Buffer], on_stall: StallHandler | None) -> None:
+        send = partial(self._stream.sendmsg, unsent, (), socket.MSG_NOSIGNAL)
+        while unsent:
+            remove_sent_bytes(unsent, _transfer_bytes(send, on_stall))
+
+    def _fill_buffer(self, buffer: bytearray, on_stall: StallHandler | None) -> None:
         while self._offset < len(buffer):
             target = memoryview(buffer)[self._offset :]
             if self._session is None:
-                self._offset += self._read_socket(target)
+                self._offset += self._read_socket(target, on_stall)
             elif size := self._session.decrypt_into(target):
                 self._offset += size
             else:
-                self._read_records(self._session)
+                self._read_records(self._session, on_stall)
         self._offset = 0
 
-    def _read_socket(self, target: memoryview) -> int:
-        if not (size := self._stream.recv_into(target)):
+    def _read_socket(self, target: memoryview, on_stall: StallHandler | None) -> int:
+        if not (size := _transfer_bytes(partial(self._stream.recv_into, target), on_stall)):
             raise PeerClosedError("the peer closed the connection")
         return size
 
-    def _read_records(self, session: TlsSession) -> None:
-        session.add_input(self._read_socket(session.input_buffer))
+    def _read_records(self, session: TlsSession, on_stall: StallHandler | None = None) -> None:
+        session.add_input(self._read_socket(session.input_buffer, on_stall))
 
     def _authenticate_peer(self, key: bytes, is_client: bool, timeout: float | None) -> None:
         self._session = session = TlsSession(key, is_client)

@@ -20,7 +20,15 @@ import msgspec
 from lighttime.cluster.remote.daemon_requests import RequestServer
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.cluster.remote.trial_server import TrialServer
-from lighttime.emulator.client_protocol import CLIENT_SERVICE_PREFIX, get_client_socket_path
+from lighttime.cluster.remote.voting_host import VotingHost
+from lighttime.emulator.client_protocol import (
+    CLIENT_SERVICE_PREFIX,
+    EndCall,
+    encode_message,
+    get_client_socket_path,
+)
+from lighttime.emulator.relay_heartbeat import HEARTBEAT_INTERVAL_SECONDS, write_relay_heartbeat
+from lighttime.plan.errors import InputError
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError, open_connection
 from lighttime.transport.framing import AuthenticationError, ProtocolError
 from lighttime.transport.gateway import forward_socket, read_route
@@ -37,13 +45,21 @@ _logger: Final = logging.getLogger(__name__)
 
 
 def _copy_messages(
-    source: BlockingConnection, target: BlockingConnection, has_lease: Callable[[], bool]
+    source: BlockingConnection,
+    target: BlockingConnection,
+    has_lease: Callable[[], bool],
+    timeout_message: bytes = b"",
 ) -> None:
-    with contextlib.suppress(OSError):
+    """Send `timeout_message` to `target` if `source` has become unreachable."""
+    try:
         message = source.receive()
         while has_lease():
             target.send(message)
             message = source.receive()
+    except OSError as error:
+        if timeout_message and isinstance(error, TimeoutError):
+            with contextlib.suppress(OSError):
+                target.send(timeout_message)
     source.shutdown()
     target.shutdown()
 
@@ -68,6 +84,8 @@ class HostDaemon:
             self._registry.rejoin_runs()
         else:
             self._registry.keep_runs_dormant()
+        has_stopped = threading.Event()
+        threading.Thread(target=self._write_heartbeats, args=(has_stopped,), daemon=True).start()
         try:
             while not (exit_when_idle and self._is_idle()):
                 try:
@@ -82,8 +100,25 @@ class HostDaemon:
                     target=self._serve_socket, args=(stream, peer[0]), daemon=True
                 ).start()
         finally:
+            has_stopped.set()
             self._trial_server.close()
             self._registry.close()
+
+    def _write_heartbeats(self, has_stopped: threading.Event) -> None:
+        while not has_stopped.wait(HEARTBEAT_INTERVAL_SECONDS):
+            with contextlib.suppress(OSError):
+                for path in (self._registry.directory / "runs").iterdir():
+                    if self._registry.has_lease(path.name):
+                        self._write_heartbeat(path.name)
+
+    def _write_heartbeat(self, run_id: str) -> None:
+        with contextlib.suppress(OSError, InputError):  # the thread that maintains the run logs it
+            host = self._registry.find_run(run_id)
+            if host and self._admits_clients(host) and host.state.has_runtime_directory():
+                write_relay_heartbeat(host.state.runtime_directory)
+
+    def _admits_clients(self, host: VotingHost) -> bool:
+        return host.is_confirmed() and self._registry.has_lease(host.state.run_id)
 
     def _is_idle(self) -> bool:
         if self._launcher_connections or self._registry.has_active_runs():
@@ -139,14 +174,16 @@ class HostDaemon:
             forward_socket(stream, runtime_directory, service)
             return
         has_lease = partial(self._registry.has_lease, run_id)
-        if not (host.is_confirmed() and has_lease()):
+        if not self._admits_clients(host):
             raise ConnectionRefusedError("no majority has confirmed the epoch of this host")
         node = int(service.removeprefix(CLIENT_SERVICE_PREFIX))
         with open_connection(get_client_socket_path(runtime_directory, node)) as node_connection:
+            self._write_heartbeat(run_id)  # the node may have started since the last one
             client = BlockingConnection(stream, self._key)
             client.set_unacknowledged_timeout(_CLIENT_UNACKNOWLEDGED_TIMEOUT_S)
             copy_messages = partial(_copy_messages, has_lease=has_lease)
             thread = threading.Thread(target=copy_messages, args=(node_connection, client))
             thread.start()
-            copy_messages(client, node_connection)
+            closing_message = encode_message(EndCall(is_closing=True))
+            copy_messages(client, node_connection, timeout_message=closing_message)
             thread.join()
