@@ -50,6 +50,7 @@ RECORD_KINDS: Final = {
     "signal": schema.SIGNAL,
     "queue": schema.QUEUE,
     "route": schema.ROUTE,
+    "services": schema.SERVICES,
     "forward": schema.FORWARD,
     "release": schema.RELEASE,
     "expire": schema.EXPIRE,

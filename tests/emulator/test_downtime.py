@@ -1,6 +1,7 @@
 """A stop or a kill while a node is down after a scripted crash."""
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.analysis.summary import format_verdict
 from lighttime.emulator.in_process import Simulation
 from lighttime.plan.constants import SECOND
 from lighttime.store.memory import MemoryStore
@@ -36,3 +37,15 @@ def test_kill_of_a_node_that_is_down_counts_as_an_unscripted_restart():
     assert [(restart.plan_time_s, restart.scripted) for restart in summary.restarts] == [
         (9600, False)
     ]
+
+
+def test_verdict_counts_each_kill_in_one_downtime():
+    run_config = make_crashing_run_config()
+    simulation = Simulation(run_config, [MemoryStore(), MemoryStore()])
+    for time in (1230, 2000, 3000):
+        simulation.run_until(time * SECOND)
+        simulation.restart_node(0)
+    simulation.run_until(run_config.plan.end)
+    summary = audit_ledgers(run_config, simulation.close())
+    summary.process_restarts = {"a": 3}  # from the supervisor, which has started each process
+    assert "3 unscripted restarts may have changed the result" in format_verdict(summary)

@@ -57,6 +57,22 @@ def test_one_antenna_receives_one_neighbor_at_a_time_after_a_change_of_delay():
     assert mars_end <= min(record.arrival for record in received if record.start >= 1000 * SECOND)
 
 
+def test_audit_finds_two_signals_that_arrive_at_one_antenna_after_a_change_of_delay(monkeypatch):
+    monkeypatch.setattr(
+        "lighttime.scenario.resolve.remove_antenna_conflicts", lambda plan, *tables: tables
+    )
+    run_config = make_run_config(
+        [("mars", "station", 0, 390, 1e5, 600), MOON_PASS],
+        FLOWS,
+        antennas={"station": 1},
+        faults=[make_fault("mars", "station", delay=900)],
+        payload_mode="virtual",
+        end=3000,
+    )
+    violations = audit_ledgers(run_config, RecordedRun(run_config).ledgers).violations
+    assert [violation.check for violation in violations] == ["link.antennas"]
+
+
 def test_late_signal_is_received_while_the_antenna_is_free():
     contacts = [("mars", "station", 0, 390, 1e5, 600), MOON_PASS]
     faults = [make_fault("mars", "station", delay=900)]

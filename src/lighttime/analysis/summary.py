@@ -1,5 +1,6 @@
 """The content of `summary.json`. Counts are submissions and their payload bytes."""
 
+from collections import Counter
 from pathlib import Path
 from typing import Final, Literal
 
@@ -258,6 +259,12 @@ def _describe_stop(summary: Summary) -> str:
     return f"{text}, before the end of its plan."
 
 
+def _count_unscripted_restarts(summary: Summary) -> int:
+    """A ledger has one restart for all kills between two commits, such as those in one downtime."""
+    counts = Counter(restart.node for restart in summary.restarts if not restart.scripted)
+    return sum(max(count, summary.process_restarts.get(node, 0)) for node, count in counts.items())
+
+
 def list_caveats(summary: Summary) -> list[str]:
     """Return sentences on what qualifies a run's result, including the influence of its hosts."""
     caveats = [_describe_stop(summary)] if summary.is_stopped else []
@@ -283,7 +290,7 @@ def list_caveats(summary: Summary) -> list[str]:
         )
     if summary.wall_delay_error and (text := _describe_wall_delay_error(summary.wall_delay_error)):
         caveats.append(text)
-    if restart_count := sum(not restart.scripted for restart in summary.restarts):
+    if restart_count := _count_unscripted_restarts(summary):
         restarts = format_count(restart_count, "unscripted restart")
         caveats.append(f"{restarts} may have changed the result.")
     if names := [node.name for node in summary.nodes if node.repaired_payloads]:

@@ -82,6 +82,9 @@ FAILURE: Final = 29  # an unscripted failure affected this node; `cause` is FAIL
 # The class queue in `reason` has a new next hop or state. This applies to its waiting bundles as a
 # QUEUE record would; expedited bundles get those instead whenever `peer` changes.
 ROUTE: Final = 31
+# The services of new client submissions or reports, if a link policy names both of their nodes.
+# Releases up to 0.5.0 do not write it.
+SERVICES: Final = 32
 # These describe the host and not the emulated network, so they are not part of the digest.
 HOST_KINDS: Final = (REPAIR, REGENERATE, FAILURE)
 
@@ -198,6 +201,7 @@ FIELDS: Final[dict[int, tuple[str, ...]]] = {
     HELD: (*_BUNDLES, "peer", "state"),
     END: ("peak_storage",),
     ROUTE: ("peer", "projected_arrival", "reason"),
+    SERVICES: (*_SUBMISSIONS, "source_service", "destination_service"),
     REPAIR: ("size",),
     REGENERATE: ("size", "peer", "cause"),
     FAILURE: ("peer", "cause"),

@@ -1,5 +1,6 @@
 """Admission of submissions at their source: the one path for flows and clients."""
 
+from lighttime.ledger.schema import SERVICES, STREAM_KIND_SHIFT
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED
 from lighttime.protocol.bp.fragment_series import fragment_into_series, get_bundle_range
 from lighttime.protocol.bp.header import (
@@ -68,6 +69,8 @@ class Admission:
         else:
             for sequence in range(first, first + count):
                 self._record_acceptance(header, sequence, 1, measure_payloads(header, sequence, 1))
+        if header.stream >> STREAM_KIND_SHIFT:
+            self.record_services(header, first, count)
         ranges: list[BundleRange] = []
         for fragment in fragments:
             first_number, bundle_count = get_bundle_range(fragment, first, count)
@@ -96,6 +99,17 @@ class Admission:
         self._custodian.store_range(bundle_range, 0)
         self._journal.request_sync()
         return bundle_range
+
+    def record_services(self, header: Header, first: int, count: int) -> None:
+        """Let the audit find the link policies of client submissions or reports."""
+        context = self._context
+        for policy in context.plan.policies:
+            if (policy.source.node, policy.destination.node) == (header.source, header.destination):
+                source, destination = header.source_service, header.destination_service
+                context.ledger.append(
+                    context.now, SERVICES, header.stream, first, count, source, destination
+                )
+                return
 
     def _record_acceptance(self, header: Header, first: int, count: int, size: int) -> None:
         self._context.ledger.record_acceptance(

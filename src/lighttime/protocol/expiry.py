@@ -160,4 +160,5 @@ class Expiry:
             length=0,
             subject=subject,
         )
+        self._admission.record_services(report, sequence, 1)
         return self._admission.create_range(report, sequence, 1)

@@ -40,8 +40,11 @@ def _list_events(intervals: Table) -> Table:
     return concatenate_tables(parts, parts[0].column_names)
 
 
-def check_antennas(shard: Shard, uses: Table, wired_links: IntArray) -> None:
-    """Count the distinct peers of each node over time. `uses` has intervals in the node's time."""
+def check_antennas(shard: Shard, uses: Table, wired_links: IntArray, name: str) -> None:
+    """Count the distinct peers of each node over time. `uses` has intervals in the node's time.
+
+    `name` identifies this count among those that one section passes to the next.
+    """
     plan = shard.run_config.plan
     groups, counts = _tabulate_antennas(plan, np.unique(uses.node))
     indexes = uses.node, plan.link_type.take(uses.link)
@@ -57,12 +60,12 @@ def check_antennas(shard: Shard, uses: Table, wired_links: IntArray) -> None:
         sent.select_columns(*names, "limit", group=sent.group + 1),
     ]
     uses = concatenate_tables(parts, (*names, "group", "limit"))
-    events = shard.prepend_carried("antenna_events", _list_events(uses))
+    events = shard.prepend_carried(name, _list_events(uses))
     events = sort_table(events, *_KEYS, "time")
     # Keep the events at which a node starts or stops serving a peer.
     events = events[events.step.cumsum() == (events.step > 0)]
     if shard.is_continued:
-        shard.carry_rows("antenna_events", events)
+        shard.carry_rows(name, events)
         return
     events = sort_table(events, "node", "group", "time", "step")
     is_valid = (events.step < 0) | (events.step.cumsum() <= events.limit)

@@ -47,7 +47,7 @@ CHECKS: Final = {
     "priority.before_repair": "a bulk segment preceded the repair of a declined expedited bundle",
     "priority.backdated": "a client's bulk left before the creation of an earlier expedited bundle",
     "priority.unqueued": "an expedited bundle was forwarded without being queued for that hop",
-    "priority.mislabeled": "a block was transmitted at a priority other than its bundles'",
+    "priority.mislabeled": "a block or a queue had a priority or links other than its bundles'",
     "link.wrong_node": "a node used a link of which it is not the endpoint",
     "link.outside_plan": "a transmission lies outside the planned contacts",
     "link.rate": "a transmission's duration does not match its size and the contact's rate",

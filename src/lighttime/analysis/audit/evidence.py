@@ -15,7 +15,7 @@ Evidence = dict[str, Table]
 # Tables that are joined by submission, and by burst. Every partition reads all other tables.
 BUNDLE_TABLES: Final = (
     *("offers", "deliveries", "acknowledgements", "expiries", "reports", "held", "labels"),
-    *("forwards", "releases", "receipts", "declines"),
+    *("forwards", "releases", "receipts", "declines", "services", "link_masks"),
 )
 LINK_TABLES: Final = ("transmissions", "receptions", "arrivals")
 PARTITION_COUNT: Final = 512

@@ -130,6 +130,18 @@ def _check_receptions(shard: Shard) -> None:
     require("link.delay", received, is_on_time & (received.time >= received.arrival))
 
 
+def _has_unplanned_delays(shard: Shard, schedule: Schedule) -> bool:
+    """Return whether a node of `shard` with `antennas` can receive at another time than planned."""
+    plan, actual = shard.run_config.plan, shard.run_config.actual
+    nodes = [node for node in set(shard.incarnations.node.tolist()) if plan.nodes[node].antennas]
+    links = np.isin(plan.link_destination, nodes).nonzero()[0]
+    first_rows = actual.offsets.take(links)
+    ranks, rows = expand_ranges(first_rows, actual.offsets.take(links + 1) - first_rows)
+    starts = actual.start.take(rows)
+    planned = find_contacts(schedule.contacts, links.take(ranks), starts, starts)
+    return bool((planned.is_found & (planned.delay != actual.delay.take(rows))).any())
+
+
 def _check_schedule(shard: Shard, schedule: Schedule) -> None:
     """Check that each record had its link and an antenna for one acquisition time before it."""
     plan, bursts, received = shard.run_config.plan, shard.records[TRANSMIT], shard.records[RECEIVE]
@@ -150,7 +162,14 @@ def _check_schedule(shard: Shard, schedule: Schedule) -> None:
         start=start + is_inbound * first.delay,
         end=uses.end + is_inbound * last.delay,
     )
-    check_antennas(shard, uses[last.is_found], schedule.wired_links)
+    check_antennas(shard, uses[last.is_found], schedule.wired_links, "antenna_events")
+    if _has_unplanned_delays(shard, schedule):
+        delays = received.arrival - received.end
+        uses.set_columns(
+            start=np.concatenate([bursts.start, received.first_start + delays]),
+            end=np.concatenate([bursts.end, received.arrival]),
+        )
+        check_antennas(shard, uses[last.is_found], schedule.wired_links, "actual_antenna_events")
 
 
 def _find_unrecorded_links(shard: Shard) -> Table:

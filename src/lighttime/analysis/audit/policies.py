@@ -6,11 +6,14 @@ from operator import and_
 
 import numpy as np
 
+from lighttime.analysis.audit.evidence import Evidence
+from lighttime.analysis.audit.findings import Findings
+from lighttime.analysis.audit.ranges import Overlay
 from lighttime.analysis.audit.shard import Shard
-from lighttime.analysis.audit.streams import get_stream_kinds
+from lighttime.analysis.audit.streams import FlowTable, get_stream_kinds, get_stream_nodes
 from lighttime.analysis.tables import Table, combine_columns, rank_values
 from lighttime.ledger import schema
-from lighttime.plan.constants import ALL_LINK_TYPES
+from lighttime.plan.constants import ALL_LINK_TYPES, EXPEDITED
 from lighttime.plan.model import IntArray, Plan, Policy
 
 
@@ -39,8 +42,8 @@ def _may_apply(plan: Plan, policy: Policy, stream: int, source: int, destination
 def find_link_masks(shard: Shard, records: Table) -> IntArray:
     """Return the link types that the plan's policies permit for the `stream` at each `node`.
 
-    The ledger lacks the services of client bundles and reports, so every policy between their
-    nodes counts.
+    Only a source's ledger has the services of client bundles and reports, so every policy between
+    their nodes counts here. `check_link_masks` verifies the rest of their masks.
     """
     plan = shard.run_config.plan
     if not plan.policies or not len(records):
@@ -60,3 +63,45 @@ def find_link_masks(shard: Shard, records: Table) -> IntArray:
         for node, *bundle in keys.tolist()
     ]
     return np.array(masks, np.int64).take(ranks)
+
+
+def collect_link_masks(shard: Shard) -> Evidence:
+    """Return the services of client bundles and reports, and the masks that restrict them.
+
+    A source may reuse the sequence numbers that a crash has discarded.
+    """
+
+    def select_lasting(records: Table) -> Table:
+        is_last = shard.incarnations.is_last.take(records.incarnation) > 0
+        is_relayed = records.node != get_stream_nodes(records.stream)[0]
+        return records[is_last | is_relayed | shard.is_durable(records)]
+
+    queued, names = shard.records[schema.QUEUE], ("node", "time", "stream", "first", "count")
+    is_restricted = (queued.priority == EXPEDITED) & (queued.link_mask != ALL_LINK_TYPES)
+    queued = select_lasting(queued[is_restricted & (queued.stream >= len(shard.flows))])
+    services = select_lasting(shard.records[schema.SERVICES])
+    return {
+        "link_masks": queued.select_columns(*names, "link_mask"),
+        "services": services.select_columns(*names, "source_service", "destination_service"),
+    }
+
+
+def check_link_masks(flows: FlowTable, evidence: Evidence, findings: Findings) -> None:
+    """Check that no node barred an expedited client bundle or report from a permitted link type."""
+    services, queued = evidence["services"], evidence["link_masks"]
+    if not len(services) or not len(queued):
+        return
+    overlay = Overlay([services, queued], ("stream",))
+    parts = overlay.split_records(queued)
+    found = overlay.find_records(services, parts)
+    sources, destinations = get_stream_nodes(parts.stream)
+    keys = np.column_stack(
+        [parts.node, sources, found.source_service, destinations, found.destination_service]
+    )
+    masks = np.full(len(parts), ALL_LINK_TYPES)
+    for policy in flows.policies:
+        source, destination = policy.source, policy.destination
+        key = (policy.node, source.node, source.service, destination.node, destination.service)
+        masks[(keys == key).all(axis=1)] &= policy.link_mask
+    is_valid = ~found.is_found | (masks & ~parts.link_mask == 0)
+    findings.require("priority.mislabeled", parts, is_valid)

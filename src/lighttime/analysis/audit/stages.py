@@ -14,7 +14,7 @@ from lighttime.analysis.audit.input_buffers import match_arrivals
 from lighttime.analysis.audit.link import check_links, match_receptions
 from lighttime.analysis.audit.outcomes import OutcomeAudit
 from lighttime.analysis.audit.overtaking import check_overtaking, collect_refusals
-from lighttime.analysis.audit.policies import check_transit
+from lighttime.analysis.audit.policies import check_link_masks, check_transit, collect_link_masks
 from lighttime.analysis.audit.priority import (
     check_backdated_offers,
     check_client_labels,
@@ -45,6 +45,7 @@ def _check_shard(shard: Shard) -> Evidence:
     check_transit(shard)
     evidence = check_priority(shard) | check_storage(shard) | check_submissions(shard)
     evidence |= collect_transfers(shard) | collect_refusals(shard) | check_links(shard)
+    evidence |= collect_link_masks(shard)
     evidence["restarts"] = shard.records[RESTART].select_columns("node", "time", "scripted")
     return evidence
 
@@ -106,6 +107,7 @@ def audit_bundles(flows: FlowTable, evidence: Evidence, findings: Findings) -> E
     deadlines = np.where(planned.is_found, planned.deadline, NEVER)
     check_unforwarded_reports(flows, evidence, findings)
     check_client_labels(evidence, findings)
+    check_link_masks(flows, evidence, findings)
     check_backdated_offers(evidence, findings)
     receipts = mark_repeated_receipts(evidence["receipts"], flows)
     transfers = check_transfers(evidence | {"receipts": receipts}, findings)

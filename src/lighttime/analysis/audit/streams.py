@@ -53,6 +53,7 @@ class FlowTable(Table):
         values["bundle_source"] = [flow.bundle_source.node for flow in plan.flows]
         values["count"] = [flow.count_submissions(flow.end) for flow in plan.flows]
         super().__init__(**{name: np.array(column, np.int64) for name, column in values.items()})
+        self.policies = plan.policies
         self.submissions = SubmissionIndex(plan.flows)
         self.priority_changes = list_priority_changes(run_config)
 

@@ -20,7 +20,9 @@ from lighttime.plan.model import Plan
 Record = dict[str, int]
 
 _BUNDLE_ID: Final = re.compile(r"(.*):([0-9]{1,18})", re.DOTALL)
-_BUNDLE_KINDS: Final = [kind for kind, fields in schema.FIELDS.items() if "stream" in fields]
+_BUNDLE_KINDS: Final = [
+    kind for kind, fields in schema.FIELDS.items() if "stream" in fields and kind != schema.SERVICES
+]
 
 
 def get_source(plan: Plan, stream: int) -> int:
