@@ -27,6 +27,9 @@ The first step was a wrong guess: a node sends as soon as its next hop is in con
 orbiter held 50 MB where 4 MB were expected. After quotas, reservations failed because quotas divide a submission among relays, and
 the past then has volumes but no location for each submission.
 
+The stored traffic first had one row per submission. An independent test (`revision-expands-submissions`) measured 4.8 GB for 60 million,
+against 0.38 GB in 0.5.0. Above 100,000, neighboring submissions now share a row.
+
 ## What remains
 
 The worst addition of the last row loses 2.2% (one product), against 10.3% before. The past is an estimate: it has no second copies,

@@ -7,6 +7,8 @@
 - **Cause:** Every reader trusted `control/commands.json`, which has no checksum, may lag behind the hosts, and counts as empty if it is missing.
 - **Fix:** The first ledger file has the commands in its metadata, under its checksum, and `read_run_commands` prefers them. For a run in
   progress on several hosts, `fetch_commands` asks the voters, and refuses without a majority.
+- **Gap in the first fix:** An independent test (`damaged-archive-omits-changes`) damaged that file in an archive. Readers that run no
+  audit took it for a run without commands. They now refuse a paced run that has neither that file nor a log.
 - **Rejected:** A file in `ledger/`, whose absence would again mean no commands. One in `input/`, whose checksums name the saved changed inputs.
 - **Cost:** `control export`, `whatif`, `passes` and `sweep` of an unfinished paced run on several hosts need a majority of its voters.
   A ledger of 0.5.0 has no commands, so its archive needs `control/commands.json`.

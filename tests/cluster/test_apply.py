@@ -132,6 +132,11 @@ def test_ledger_and_input_of_a_rehearsal_have_its_commands(testbed, host_count):
         log_path.write_text(damaged)
         assert lighttime.open_run(directory).read_commands() == commands
     log_path.unlink()
+    first_path = min((archive / "ledger").iterdir())
+    for damage in (lambda: first_path.write_bytes(first_path.read_bytes()[1:]), first_path.unlink):
+        damage()
+        with pytest.raises(InputError, match="has the run's commands, and is damaged or missing"):
+            load_scenario_or_run(archive)
 
 
 def test_export_has_the_changes_that_only_the_hosts_have_or_is_refused(testbed):

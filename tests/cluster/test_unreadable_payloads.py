@@ -36,13 +36,15 @@ def run(testbed, customize_python):
     return LiveRun(testbed, make_chain_scenario(), 1000, [])
 
 
-@pytest.mark.parametrize("green_size", [0, 15_000])
+@pytest.mark.parametrize(
+    "options", [{}, {"green_size": 15_000}, {"priority": "expedited"}], ids=str
+)
 @pytest.mark.parametrize("source", ["earth", "relay"])
-def test_unreadable_bundle_follows_the_later_ones_once_it_can_be_read(run, source, green_size):
+def test_unreadable_bundle_follows_the_later_ones_once_it_can_be_read(run, source, options):
     fault_path = run.testbed.directory / f"fail-{source}"
     with Client(run.directory) as client:
         pid = pause_earth(run.directory) if source == "relay" else 0
-        client.submit(source, "earth", UNREADABLE, green_size=green_size)
+        client.submit(source, "earth", UNREADABLE, **options)
     fault_path.touch()
     if pid:
         os.kill(pid, signal.SIGCONT)

@@ -86,3 +86,12 @@ def test_remaining_traffic_is_where_the_first_plan_has_left_it(planner, time, ex
         counts[name] = counts.get(name, 0) + flow.count_submissions(plan.end)
         assert flow.get_time(0) >= time * SECOND
     assert counts == expected
+
+
+def test_remaining_traffic_has_all_bytes_of_many_submissions_in_few_rows():
+    flow = make_flow("rover2", "station", size=10, interval=0.001, count=3_000_001, lifetime=45_000)
+    run_config = make_run_config(list_contacts(PASSES), [flow], end=50_000, payload_mode="virtual")
+    past = PlannedPast([0, 10_000 * SECOND], [run_config.routing_tables])
+    plan = RemainingTraffic(run_config.plan, run_config.settings.processing_delay, past).plan
+    assert sum(flow.count_bytes(plan.end) for flow in plan.flows) == 30_000_010
+    assert sum(flow.count_submissions(plan.end) for flow in plan.flows) < 110_000

@@ -455,7 +455,8 @@ class Payloads(PayloadPort):
     def _read_exported(self, header: Header, location: Location) -> memoryview | None:
         try:
             payload = self._verifier.read_repaired(header, location.position)
-        except PayloadReadError:  # the next hop declines it, so it is sent again later
+        except PayloadReadError:
+            self.on_read_error(header, location.first)
             return None
         if payload is None:
             self.on_corruption(header, location.first)

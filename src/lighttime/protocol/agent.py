@@ -28,6 +28,7 @@ from lighttime.protocol.custody.holdings import (
 )
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Location
+from lighttime.protocol.custody.unreadable import UnreadableBundles
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.expiry import Expiry
 from lighttime.protocol.forwarding.bundle_forwarder import BundleForwarder
@@ -79,6 +80,7 @@ class Agent:
         self._states = {peer: NeighborState() for peer in self._inbound_links}
         self.forwarder: Forwarder = self._create_forwarder(routing_tables)
         self.expiry: Expiry = Expiry(self.custodian, self.admission, self.delivery, self.forwarder)
+        self._unreadable = UnreadableBundles(self.custodian, self.forwarder)
         division = StorageDivision(context, self.custodian.budget, routing_tables)
         self._services = NodeServices(
             self.custodian, journal, self.delivery, self.forwarder, division, commit_now
@@ -159,6 +161,7 @@ class Agent:
             forwarder.replace_forwarder(self.forwarder)
             self.forwarder = forwarder
             self.expiry.forwarder = forwarder
+            self._unreadable.forwarder = forwarder
             services.forwarder = forwarder
             services.evictor.forwarder = forwarder
         for neighbor in self.neighbors.values():

@@ -8,7 +8,8 @@ import msgspec
 from lighttime.ledger.checksum import has_valid_checksum
 from lighttime.ledger.export import COMMANDS_NODE, get_ledger_path, read_ledger_commands
 from lighttime.plan.errors import InputError
-from lighttime.scenario.commands import Command, read_commands
+from lighttime.scenario.changed_input import load_current_input
+from lighttime.scenario.commands import COMMAND_LOG_PATH, Command, read_commands
 
 
 def encode_ledger_commands(directory: Path, node: int) -> bytes:
@@ -21,6 +22,16 @@ def encode_ledger_commands(directory: Path, node: int) -> bytes:
 def _decode_ledger_commands(path: Path, *_version: int) -> tuple[Command, ...]:
     data = read_ledger_commands(path) if has_valid_checksum(path) else b""
     return msgspec.json.decode(data, type=tuple[Command, ...]) if data else ()
+
+
+def require_intact_commands(directory: Path) -> None:
+    """Raise InputError if the ended run in `directory` may have had commands that are lost."""
+    path = get_ledger_path(directory / "ledger", COMMANDS_NODE)
+    if (directory / COMMAND_LOG_PATH).exists() or not any(path.parent.glob("*.parquet")):
+        return
+    is_intact = path.is_file() and has_valid_checksum(path)
+    if not is_intact and load_current_input(directory).speed is not None:
+        raise InputError(f"{path}: it has the run's commands, and is damaged or missing")
 
 
 def read_run_commands(directory: Path) -> tuple[Command, ...]:

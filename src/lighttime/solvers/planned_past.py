@@ -24,6 +24,8 @@ from lighttime.protocol.routing.window import GraphWindow
 # The past traffic moves in about this many ranges. Reservations are for fewer submissions.
 _RANGE_COUNT: Final = 4000
 _MIN_FLOW_RANGE_COUNT: Final = 4
+# Above this many stored submissions, neighboring ones share a row. Only quotas plan for so many.
+_MAX_ROW_COUNT: Final = 100_000
 
 
 class PlannedPast(NamedTuple):
@@ -201,8 +203,10 @@ class RemainingTraffic:
         groups: dict[tuple[int, int], list[_Range]] = defaultdict(list)
         for item in _locate_ranges(plan, processing_delay, past):
             groups[item.stream, item.node].append(item)
+        count = sum(item.end - item.first for ranges in groups.values() for item in ranges)
+        step = 1 + count // _MAX_ROW_COUNT
         for (stream, node), ranges in sorted(groups.items()):
-            flow, origins = _build_stored_flow(plan.flows[stream], node, ranges)
+            flow, origins = _build_stored_flow(plan.flows[stream], node, ranges, step)
             flows.append(flow)
             self.streams.append(stream)
             self._origins.append(origins)
@@ -220,18 +224,21 @@ class RemainingTraffic:
         return np.array(sorted(rows), dtype=np.int64).T.copy()
 
 
-def _build_stored_flow(flow: Flow, node: int, ranges: list[_Range]) -> tuple[Flow, IntArray]:
-    """Return the `ranges` of `flow` as submissions at `node`, and their numbers and hop counts."""
+def _build_stored_flow(
+    flow: Flow, node: int, ranges: list[_Range], step: int
+) -> tuple[Flow, IntArray]:
+    """Return `ranges` at `node` in rows of `step` submissions, and their numbers and hop counts."""
     ranges = sorted(ranges, key=lambda item: (item.time, item.first))
-    numbers = np.concatenate([np.arange(item.first, item.end) for item in ranges])
-    counts = [item.end - item.first for item in ranges]
-    times, depths = np.repeat([(item.time, item.depth) for item in ranges], counts, axis=0).T
+    parts = [np.arange(item.first, item.end, step) for item in ranges]
+    numbers, columns = np.concatenate(parts), [(item.time, item.depth, item.end) for item in ranges]
+    times, depths, ends = np.repeat(columns, list(map(len, parts)), axis=0).T
+    sizes = flow.sum_sizes(np.minimum(numbers + step, ends)) - flow.sum_sizes(numbers)
     ages = times - flow.get_times(numbers)
     lifetimes, deadlines = (
         np.where(column < NEVER, (column - ages).clip(1), NEVER)
         for column in (flow.get_lifetimes(numbers), flow.get_deadlines(numbers))
     )
-    rows = SubmissionList(times.copy(), flow.get_sizes(numbers), lifetimes, deadlines)
+    rows = SubmissionList(times.copy(), sizes, lifetimes, deadlines)
     stored = structs.replace(
         flow,
         name=f"{flow.name}@{node}",

@@ -17,6 +17,8 @@ class PayloadPort:
     on_repair: Callable[[int], None]
     # Called with the header and sequence number of a stored bundle that is beyond repair:
     on_corruption: Callable[[Header, int], None]
+    # Likewise, for a bundle that is being sent and whose payload the disk does not return now:
+    on_read_error: Callable[[Header, int], None]
 
     def open_import(self, peer: int, session: int) -> None:
         """Keep the bytes that arrive for an inbound block."""
