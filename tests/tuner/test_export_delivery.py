@@ -8,6 +8,7 @@ from dataclasses import replace
 import pytest
 
 from lighttime import build_scenario
+from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import load_settings
 from lighttime.replay.runner import Observer
@@ -72,6 +73,22 @@ def test_ion_timers_cover_a_measured_light_time(tune, tmp_path):
     result = tune(scenario, target="ion", fixed_keys=["timers.margin", "ltp.max_retries"])
     assert result.get_exit_status() == 3
     assert "longer than planned" in list_verdicts(result)[0]
+
+
+def test_trial_counts_a_measured_light_time_once_in_its_timers():
+    """Lost checkpoints are repeated as early as if the plan had that light time."""
+    contacts = make_bidirectional_contacts("a", "e", 0, 3000, 1e5, 1, 0.1)
+    flows = [make_flow("a", "e", count=20, start=400, interval=100)]
+    faults = [make_fault(*hop, delay=80) for hop in ("ae", "ea")]
+    scenarios = (
+        make_scenario(contacts, flows, faults=faults, settings=["hops.*.margin=81 s"]),
+        make_scenario([(*row[:5], 80, 0.1) for row in contacts], flows),
+    )
+    longer, planned = (
+        measure_replay(build_target_config(item, derive_ion_settings(item), "ion"), ReplayLimits())
+        for item in scenarios
+    )
+    assert longer.outcome.max_latency == planned.outcome.max_latency > 200 * SECOND
 
 
 def test_confirming_run_subtracts_what_ion_loses(tmp_path):

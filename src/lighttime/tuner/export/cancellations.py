@@ -11,12 +11,13 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration
 from lighttime.protocol.ltp.parameters import HopParameters
 from lighttime.replay.outcome import CancelledSession
-from lighttime.scenario.changes import Change
+from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.damage import apply_fault
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import clip_to_windows, select_rows, subtract_contacts
 from lighttime.scenario.model import LinkFault
 from lighttime.scenario.run_config import Crash, RunConfig, SessionContacts
+from lighttime.tuner.export.next_hops import find_next_hops
 from lighttime.tuner.search.keys import format_assignments
 
 
@@ -55,6 +56,37 @@ def derive_margins(plan: Plan, measured: ContactTable, settings: Settings) -> li
             values[plan.format_hop(node, peer)] = margin
     reason = "ION's timers follow the planned light time, and the measured one is longer"
     return [Change(reason, format_assignments(plan, "hops", "margin", values))] if values else []
+
+
+def move_margins_to_delays(
+    plan: Plan, actual: ContactTable, settings: Settings
+) -> tuple[Plan, Settings]:
+    """Move the part of each hop's margin that `actual` delays take into its planned delay.
+
+    The timeouts remain. A trial's nodes would add the measured excess to them, and ION does not.
+    Their routers learn the delay too, so nothing moves if a node has several next hops.
+    """
+    if not any(hop.margin for hop in settings.hops.values()) or any(
+        len(peers) > 1 for peers in find_next_hops(plan).values()
+    ):
+        return plan, settings
+    planned, values = plan.contacts, dict[str, int]()
+    parts, rows = clip_to_windows(actual, planned.offsets, planned.start, planned.end)
+    excesses, shifts = parts.delay - planned.delay[rows], np.zeros_like(plan.link_source)
+    for node, peer in _find_excess_delays(plan, actual):
+        hops = (node, peer), (peer, node)
+        links = [plan.find_links(*hop) for hop in hops]
+        hop_excesses = [excesses[np.isin(parts.link, item)] for item in links]
+        if all(map(len, hop_excesses)):
+            margins = [HopParameters(plan, settings, *hop).margin for hop in hops]
+            excess = sum(int(item.min()) for item in hop_excesses) // 2
+            if (shift := min(excess, min(margins) - settings.timers.margin)) > 0:
+                shifts[links[0] + links[1]] = shift
+                for hop, margin in zip(hops, margins, strict=True):
+                    values[plan.format_hop(*hop)] = margin - shift
+    change = Change("", format_assignments(plan, "hops", "margin", values))
+    contacts = replace(planned, delay=planned.delay + shifts[planned.link])
+    return replace(plan, contacts=contacts), change_settings(settings, [change])
 
 
 def describe_cancellation(run_config: RunConfig, session: CancelledSession) -> str:

@@ -22,7 +22,11 @@ from lighttime.scenario.run_config import RunConfig
 from lighttime.solvers.derived_hops import MIN_SESSIONS, round_up_significant
 from lighttime.solvers.derived_profiles import build_hop_profiles
 from lighttime.tuner.export.bundles import build_bundle_mix
-from lighttime.tuner.export.cancellations import build_session_contacts, derive_margins
+from lighttime.tuner.export.cancellations import (
+    build_session_contacts,
+    derive_margins,
+    move_margins_to_delays,
+)
 from lighttime.tuner.export.hdtn import check_hdtn_input
 from lighttime.tuner.export.ion import check_ion_input, find_max_ion_bundle_size
 from lighttime.tuner.export.link_timing import clip_hdtn_passes, clip_ion_passes, model_ion_contacts
@@ -147,6 +151,8 @@ def build_target_config(
     plan = remove_parallel_contacts(scenario.plan)
     scenario = replace(scenario, plan=plan)
     actual, _ = resolve_unannounced_contacts(scenario, settings, target)
+    if target == "ion":
+        plan, settings = move_margins_to_delays(plan, actual, settings)
     planned, carried = (
         model.model_contacts(plan, settings, item) for item in (plan.contacts, actual)
     )
