@@ -56,6 +56,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [incomplete-schedules](incomplete-schedules.md) | Cancelled rows, partial logs and changing ranges |
 | [independent-decoders](independent-decoders.md) | Wire formats and independent decoders |
 | [input-buffers](input-buffers.md) | Input buffers |
+| [ion-sessions](ion-sessions.md) | Which bundles ION loses with a cancelled session |
 | [late-binding](late-binding.md) | Late binding |
 | [lazy-recovery](lazy-recovery.md) | Lazy recovery |
 | [link-model](link-model.md) | Link types, shared antennas, linear delays and outages |

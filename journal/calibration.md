@@ -46,3 +46,9 @@ The final figures are for 500 logs per case, seeds 1000 to 1499, with two links 
 The cases share their seeds, so equal figures are not independent. With declared weather, `late` and `cut_short` keep a bias of 0.008: where both causes
 hit one pass, the deduction takes its kind from the pass's own damage. `cut_short` was covered in 94.7% of these logs, so the lower bound now deducts all of the
 weather. On further seeds the least coverage is then 96.2% with 200 passes, and 95.5% with 1,000.
+
+## New seeds
+
+`python -m benchmarks.calibration 100 5000`, with the weighted rate factor. No earlier version was measured on these seeds. Over the 11 cases, the least
+coverage is 96.5% for `lost`, 95.0% for `late`, 97.5% for `cut_short`, 98.0% for `interrupted`, 95.0% for the rate factor and 97.0% for ground outages.
+The bias with declared weather was [reduced afterwards](bugs/calibration-biases.md), with the same intervals.

@@ -9,6 +9,6 @@
   names the outage.
 - **Rejected:** Counting the trial's own cancellations: its timers probe one session at a time, so
   it cancels far fewer than ION.
-- **Cost:** The confirming run's own summary does not subtract them; the validation does.
+- **Replaced by** [a simulation of each session](ion-sessions-in-fades.md), which the confirming run has too (K50).
 - **Test:** `tests/tuner/test_target_knowledge.py`,
   `test_ion_loses_the_bundles_of_an_outage_that_outlasts_its_retries` and the two after it.

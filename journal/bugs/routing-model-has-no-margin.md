@@ -21,4 +21,10 @@
 - **Limit:** The timings are a sample, not a bound. Of 14 random plans at the limit of status 0, ION
   delivered everything on 12 at speed 5. On two it lost data while its machine lagged by 3 and 7 s
   of plan time; those plans delivered everything in two more runs each.
+- **Second attempt (K49):** 118 random plans with two relays got the most traffic that passed the five
+  timings. All 12 combinations of whole seconds showed a miss in 16, the 35 of half seconds in 19, and
+  40 random timings in 15. The models now run the 12, which takes 2.4 times as long; 35 would take 70 s
+  for a Halcyon week. Three plans still pass them and miss with a half second, so K49 stays open. No
+  set of timings is a bound: delivery is not monotonic in a wait, and a machine can lag by any time
+  (`tests/tuner/test_model_timings.py`).
 - **Test:** `test_queue_that_ends_with_the_next_hops_last_pass_fails`.

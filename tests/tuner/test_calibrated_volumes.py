@@ -5,6 +5,7 @@ import pytest
 
 from lighttime import InputError, build_scenario, calibrate_scenario
 from lighttime.scenario.resolve import resolve_contacts
+from lighttime.tuner.learning.estimators import Damage, estimate_failures
 from lighttime.tuner.learning.planned_passes import compute_volumes
 
 HOUR = 3600
@@ -147,3 +148,10 @@ def test_passes_with_a_backlog_give_the_rate_of_a_link_that_drains():
     ]
     (link,) = calibrate_rows(rows, flows=make_flows(3, count=1)).summary.links
     assert (link.rate_factor.value, link.failures.damaged.value) == pytest.approx((0.7, 0))
+
+
+def test_passes_with_two_causes_are_counted_once():
+    """20% are late. Weather interrupts 30%, and decides the kind of half of those with both."""
+    damage = [Damage("late", 0.3)] * 170 + [Damage("interrupted", 0.3)] * 270
+    failures = estimate_failures(damage, 1000, np.array([[0, 0, 0, 0.3]]))
+    assert (failures.late.value, failures.interrupted.value) == pytest.approx((0.2, 0), abs=1e-9)

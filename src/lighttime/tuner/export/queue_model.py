@@ -36,8 +36,7 @@ class Timing(NamedTuple):
 # The programs' waits vary between runs, and a shorter one can also lead to a worse route.
 # ION starts a pass 2 to 3 s late, and a block about 1 s.
 TIMINGS: Final = [
-    Timing(opening * SECOND, block * SECOND)
-    for opening, block in [(1, 1), (0, 0), (1, 2), (2, 1), (3, 2)]
+    Timing(opening * SECOND, block * SECOND) for opening in (1, 0, 2, 3) for block in (1, 0, 2)
 ]
 
 

@@ -138,8 +138,13 @@ def estimate_failures(
         else:
             # They may decide the kind of any other pass too, which gives the lower bound.
             low = subtract_background(estimate, samples, clear_share, 1).low
-            estimate = subtract_background(estimate, samples * intact_share, clear_share, 1)
-            estimates.append(msgspec.structs.replace(estimate, low=low))
+            high = subtract_background(estimate, samples * intact_share, clear_share, 1).high
+            # Where both causes damage a part of a pass, either decides its kind equally often.
+            partial_share = max(0, 1 - intact_share - estimates[0].value)
+            scale = clear_share + shares[:, 1:].sum(axis=1).mean() / 2
+            samples = samples * (intact_share + partial_share / 2)
+            value = subtract_background(estimate, samples, scale, 1).value
+            estimates.append(Estimate(value, min(value, low or 0), high))
     damaged = estimate_probability(len(damage), pass_count)
     damaged = subtract_background(damaged, shares.sum(axis=1), clear_share, 1)
     fractions = np.array([item.fraction for item in damage if item.kind != "lost"]).clip(0, 1)
