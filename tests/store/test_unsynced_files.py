@@ -10,6 +10,8 @@ import pytest
 
 from lighttime.emulator.capture.pcap_file import CaptureFile, sync_capture
 from lighttime.scenario.run_config_files import CHECKSUMS_NAME, save_run_config
+from lighttime.store import layout
+from lighttime.store.layout import FileRange
 from tests.support.scenarios import make_bidirectional_contacts, make_run_config
 
 
@@ -26,6 +28,20 @@ def synced_names(monkeypatch):
     monkeypatch.setattr(os, "fsync", record_sync)
     monkeypatch.setattr(os, "fdatasync", record_sync)
     return names
+
+
+def count_descriptors():
+    return len(os.listdir("/proc/self/fd"))
+
+
+def test_copied_store(tmp_path, synced_names):
+    expected_count = count_descriptors()
+    for names in (["ledger"], ["payload", "log-0", "payload"]):  # the first copy is abandoned
+        staging = layout.create_staging_directory(tmp_path)
+        for name in names:
+            layout.stage_ranges(staging, [FileRange(name, 0, memoryview(b"content"))])
+    layout.install_files(staging)
+    assert (synced_names, count_descriptors()) == ({"payload", "log-0"}, expected_count)
 
 
 def test_unpaced_capture(tmp_path, synced_names):

@@ -18,10 +18,10 @@ from lighttime.store.file_io import (
     open_or_create_file,
     read_prefix,
     read_range,
-    sync_file,
     write_range,
 )
 from lighttime.store.log_format import SECTOR_SIZE, Offset, Segment, find_active_segment
+from lighttime.store.unsynced_files import forget_files, sync_tracked_file, track_file
 
 FileName = Literal["log-0", "log-1", "ledger", "payload", "restored"]
 LOG_NAMES: Final[tuple[FileName, FileName]] = ("log-0", "log-1")
@@ -94,6 +94,7 @@ def has_files(directory: Path) -> bool:
 def create_staging_directory(directory: Path) -> Path:
     """Return an empty subdirectory for the files that will replace the current ones."""
     staging = directory / _STAGING_NAME
+    forget_files(staging)
     shutil.rmtree(staging, ignore_errors=True)
     create_entry(directory, create_directory)
     create_entry(staging, lambda path: path.mkdir(0o700))
@@ -104,6 +105,7 @@ def stage_ranges(staging: Path, ranges: Iterable[FileRange]) -> None:
     for file_range in ranges:
         fd = open_or_create_file(staging / file_range.name)
         try:
+            track_file(staging / file_range.name, fd)
             write_range(fd, file_range.offset, file_range.data)
         finally:
             os.close(fd)
@@ -112,8 +114,7 @@ def stage_ranges(staging: Path, ranges: Iterable[FileRange]) -> None:
 def install_files(staging: Path) -> Path:
     """Durably replace the current files with those in `staging`; return their new directory."""
     for path in staging.iterdir():
-        with path.open("rb") as file:
-            sync_file(file.fileno())
+        sync_tracked_file(path)
     sync_path(staging)
     current = staging.with_name(CURRENT_NAME)
     previous = staging.with_name(_PREVIOUS_NAME)
