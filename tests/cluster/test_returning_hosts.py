@@ -176,6 +176,7 @@ def test_swapped_addresses_are_refused_until_they_are_corrected(cluster):
         2
     )
     assert not list(a.directory.glob("runs/*/mirrors"))
+    assert read_manifest(cluster.run_directory).host_directories["a"] == str(a.directory)
     a.port, b.port = b.port, a.port
     cluster.move_run("abc")
     cluster.check_bundles()

@@ -137,10 +137,10 @@ class RunDaemons:
         return manifest
 
     def _read_epoch(self, name: str) -> int:
-        """Return the epoch of the run's files on host `name`, or -1."""
+        """Return the epoch of the run's files of host `name` at its address, or -1."""
         with contextlib.suppress(OSError, RunError):  # the caller's next request reports it
             for run in self.daemons[name].list_runs():
-                if run.layout.run_id == self._manifest.layout.run_id:
+                if (run.layout.run_id, run.host_name) == (self._manifest.layout.run_id, name):
                     return run.layout.epoch
         return -1
 

@@ -72,6 +72,7 @@ class StoredRun(msgspec.Struct, frozen=True):
     origin: Origin
     is_stopping: bool
     is_removed: bool
+    host_name: str = ""  # in the assignment
 
 
 class RunRequest(Request, frozen=True):

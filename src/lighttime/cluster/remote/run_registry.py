@@ -171,7 +171,8 @@ class RunRegistry:
                 # A new launcher decides again that the run has finished.
                 is_stopping = state.stop_path.exists() and not state.finished_path.exists()
                 flags = is_stopping, state.removed_path.exists()
-                runs.append(StoredRun(assignment.layout, assignment.origin, *flags))
+                name = assignment.layout.get_host_name(assignment.host)
+                runs.append(StoredRun(assignment.layout, assignment.origin, *flags, name))
         return runs
 
     def has_active_runs(self) -> bool:
