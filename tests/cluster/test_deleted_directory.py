@@ -20,7 +20,6 @@ def end_supervisor(cluster, change_directory):
 def cluster(testbed):
     cluster = Cluster(testbed)
     cluster.start_run("")
-    cluster.launcher.kill()
     return cluster
 
 
@@ -30,6 +29,7 @@ def copy_directory(source, target):
 
 def test_copy_that_lacks_commits_of_its_deleted_original_fails(cluster, testbed, tmp_path):
     testbed.expected_exception = "StoreError|FileNotFoundError"
+    cluster.launcher.kill()
     copy_directory(cluster.run_directory, tmp_path / "moved")
     cluster.submit_bundle("late")
     end_supervisor(cluster, lambda: shutil.rmtree(cluster.run_directory, ignore_errors=True))
@@ -41,6 +41,7 @@ def test_copy_that_lacks_commits_of_its_deleted_original_fails(cluster, testbed,
 
 def test_run_moves_whole_after_a_rename_has_ended_its_nodes(cluster, tmp_path):
     end_supervisor(cluster, lambda: cluster.run_directory.rename(tmp_path / "renamed"))
+    wait_for_status(tmp_path / "renamed", "interrupted")
     copy_directory(tmp_path / "renamed", cluster.run_directory)
     shutil.rmtree(tmp_path / "renamed")
     cluster.start_resume("")
