@@ -8,21 +8,18 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import NEVER, UNLIMITED
+from lighttime.plan.constants import MINUTE, NEVER, UNLIMITED
 from lighttime.plan.fragments import BASE_BUNDLE_SIZE, MIN_STORED_BUNDLES, measure_links
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.ltp.import_session import MAX_REPAIR_WAIT
-from lighttime.protocol.ltp.parameters import (
-    GROWN_BLOCKS_PER_STORE,
-    MAX_BLOCK_AIRTIME,
-    MAX_GROWN_BLOCK_SIZE,
-)
+from lighttime.protocol.ltp.parameters import GROWN_BLOCKS_PER_STORE, MAX_GROWN_BLOCK_SIZE
 from lighttime.protocol.routing.graph import BYTE_TIME, DELAY, FIRST_ROW, LINK, RATE, START
 from lighttime.solvers.route_samples import BUNDLE_SIZES_TABLE, FlowSamples
 
 # Larger bundles may add this share of their priority's median latency, and of their flow's slack.
 _LATENCY_SHARE: Final = 1 / 256
+_MAX_BUNDLE_AIRTIME: Final = MINUTE  # a restart or a cancelled block discards a partial bundle
 # The candidates double, so that a small change of the plan or the settings seldom changes a size.
 _SIZES: Final = BASE_BUNDLE_SIZE << np.arange(
     (MAX_GROWN_BLOCK_SIZE // BASE_BUNDLE_SIZE).bit_length()
@@ -92,15 +89,15 @@ def _find_size_limits(plan: Plan, flows: list[Flow]) -> IntArray:
     """Return the largest bundle of each flow that suits every link which it could use.
 
     Outages can force a bundle onto any of them. Each pass and store takes GROWN_BLOCKS_PER_STORE
-    bundles. A restart discards a partial bundle, so none takes over MAX_BLOCK_AIRTIME at any rate.
+    bundles, and no bundle takes over `_MAX_BUNDLE_AIRTIME` at any planned rate.
     A link without a return link permits no repair, and so no bundle above the base size.
     """
     sources, destinations, node_count = plan.link_source, plan.link_destination, len(plan.nodes)
     volumes, limits = measure_links(plan)
     budgets = np.array([node.storage_bytes for node in plan.nodes])
     limits = np.minimum(limits * MIN_STORED_BUNDLES, budgets[sources]) // GROWN_BLOCKS_PER_STORE
-    block_sizes = plan.contacts.rate * (MAX_BLOCK_AIRTIME / BYTE_TIME)
-    np.minimum.at(limits, plan.contacts.link, block_sizes.astype(np.int64))
+    airtime_limits = plan.contacts.rate * (_MAX_BUNDLE_AIRTIME / BYTE_TIME)
+    np.minimum.at(limits, plan.contacts.link, airtime_limits.astype(np.int64))
     hops = (sources * node_count + destinations)[volumes > 0]
     limits *= np.isin(destinations * node_count + sources, hops)
     limits[volumes == 0] = UNLIMITED
