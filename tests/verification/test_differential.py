@@ -18,7 +18,9 @@ def test_default_loses_no_bytes_of_a_random_plan(seed):
     assert compare_seed(seed).list_problems() == []
 
 
-@pytest.mark.parametrize("seed", [348, 456], ids=["partial reservations", "last copies"])
+@pytest.mark.parametrize(
+    "seed", [348, 456, 11916], ids=["partial reservations", "last copies", "lower priority"]
+)
 def test_deadlines_lose_no_bytes(seed):
     assert compare_seed(seed).list_problems() == []
 

@@ -8,12 +8,12 @@ in order of priority and due time, with margins, by nodes that see only their ow
 from bisect import bisect_right
 from collections import defaultdict
 from heapq import heapify, heappop, heappush
-from itertools import chain, pairwise
+from itertools import chain, pairwise, product
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER, UNLIMITED
+from lighttime.plan.constants import BULK, BUNDLE_HEADER_SIZE, EXPEDITED, NEVER, UNLIMITED
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.protocol.forwarding.deadlines import ENDANGERED_EXPIRIES_TABLE
@@ -257,16 +257,18 @@ def _summarize_periods(forwarding: _Forwarding) -> dict[tuple[int, _Hop], _Perio
 
 
 def find_endangered_expiries(
-    plan: Plan, search: RouteSearch, hop_costs: list[int]
+    plan: Plan, search: RouteSearch, hop_costs: list[int], has_quotas: bool
 ) -> dict[str, IntArray]:
     """Return ENDANGERED_EXPIRIES_TABLE, or no table if no deadline endangers a sample.
 
-    A flow endangers the samples of its priority with which it shares a busy hop.
+    A flow endangers the samples of its priority with which it shares a busy hop. If it has several
+    paths, its choice also displaces lower priorities, unless quotas protect them. Expedited bundles
+    take nearly the earliest route in any case.
     """
     streams = get_flow_table(plan).deadline_streams
     if not streams:
         return {}
-    min_priority = min(plan.flows[stream].priority for stream in streams)
+    min_priority = min(plan.flows[stream].priority for stream in streams) if has_quotas else BULK
     sizes = {
         stream: size
         for stream, flow in enumerate(plan.flows)
@@ -291,8 +293,9 @@ def find_endangered_expiries(
         flow, hops = plan.flows[stream], forwarding.flow_hops[stream]
         # On a single path, a bundle precedes those that expire later in any case.
         has_one_path = len(dict(hops)) == len(hops)
-        for hop in hops:
-            period = periods[flow.priority, hop]
+        is_isolated = has_one_path or has_quotas or flow.priority == EXPEDITED
+        for key in product([flow.priority] if is_isolated else {BULK, flow.priority}, hops):
+            period = periods[key]
             first = period.first_expiry if has_one_path else period.first_creation
             table[0, stream] = min(table[0, stream], first)
             table[1, stream] = max(table[1, stream], period.last_expiry)

@@ -58,7 +58,7 @@ def build_routing_tables(
         growth = {BLOCK_GROWTH_TABLE: np.array([BLOCK_GROWTH_DIVISOR])}
         tables |= _plan_remaining_traffic(plan, settings, tables, search, past) or growth
         tables[PRODUCT_SELECTION_TABLE] = np.ones(1, np.int64)
-        tables |= find_endangered_expiries(plan, search, hop_costs)
+        tables |= find_endangered_expiries(plan, search, hop_costs, "quotas" in tables)
     return tables
 
 
