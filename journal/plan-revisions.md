@@ -22,15 +22,19 @@ The figures are from random plans of two or three rovers and two to four orbiter
 | A transfer happens at its planned time | 100 | 7, 8 | 9, 6 |
 | It takes the first idle airtime to its next hop; quotas follow quotas | 200 | 10, 5 | 19, 6 |
 | Reservations follow reservations, even if the cheapest routes seem to fit | 101 (100 new) | 9, 2 | 12, 2 |
+| A range that does not fit continues in the next window, or stays | 100 (new) | 8, 1 | 11, 1 |
 
 The first step was a wrong guess: a node sends as soon as its next hop is in contact, even if the quota is for a later pass, so one
 orbiter held 50 MB where 4 MB were expected. After quotas, reservations failed because quotas divide a submission among relays, and
 the past then has volumes but no location for each submission.
+
+Until the last step, a range counted as sent once it had started. An independent test (`unchanged-revision-loses-product`) found that an
+update with the same contacts then cost a product in 4 of 172 fully deliverable plans, and 0.5.0 in 2. Now it costs none in those.
 
 The stored traffic first had one row per submission. An independent test (`revision-expands-submissions`) measured 4.8 GB for 60 million,
 against 0.38 GB in 0.5.0. Above 100,000, neighboring submissions now share a row.
 
 ## What remains
 
-The worst addition of the last row loses 2.2% (one product), against 10.3% before. The past is an estimate: it has no second copies,
+The worst addition of the last two rows loses 2.2% (one product), against 10.3% before. One cancellation delivers 3.3% less than before. The past is an estimate: it has no second copies,
 losses or storage limits, and treats an update of some nodes as one of all.

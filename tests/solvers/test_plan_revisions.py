@@ -88,6 +88,16 @@ def test_remaining_traffic_is_where_the_first_plan_has_left_it(planner, time, ex
     assert counts == expected
 
 
+def test_submission_that_a_pass_does_not_complete_remains_at_its_sender():
+    flow = make_flow("rover1", "station", size=100_000_000, interval=1, count=3, lifetime=45_000)
+    contacts = list_contacts([PASSES[2], PASSES[5], ("rover1", "station", 41_000, 41_001, 600)])
+    run_config = make_run_config(contacts, [flow], end=50_000, payload_mode="virtual")
+    past = PlannedPast([0, 10_000 * SECOND], [run_config.routing_tables])
+    plan = RemainingTraffic(run_config.plan, run_config.settings.processing_delay, past).plan
+    counts = {plan.nodes[f.source.node].name: f.count_submissions(plan.end) for f in plan.flows}
+    assert counts == {"rover1": 1, "orbiterB": 2}  # the pass has less than 300 MB of goodput
+
+
 def test_remaining_traffic_has_all_bytes_of_many_submissions_in_few_rows():
     flow = make_flow("rover2", "station", size=10, interval=0.001, count=3_000_001, lifetime=45_000)
     run_config = make_run_config(list_contacts(PASSES), [flow], end=50_000, payload_mode="virtual")

@@ -103,15 +103,24 @@ class _Revision:
 
     def _send_to_neighbor(self, item: _Range, receiver: int, time: int) -> _Hop | None:
         """Use the first idle airtime from `time` on, as a node does, even if a later is planned."""
+        size = item.size
+        while (window := self._find_idle_window(item.node, receiver, time)) >= 0:
+            hop, size = self._book_window(window, time, size)
+            if not size:
+                return hop
+            time = self._search.tables.ends[window]
+        return None
+
+    def _find_idle_window(self, node: int, receiver: int, time: int) -> int:
         offsets, ends = self._search.links[WINDOW_OFFSET], self._search.tables.ends
         departure, window = self.end, -1
-        for link in self._plan.find_links(item.node, receiver):
+        for link in self._plan.find_links(node, receiver):
             first = bisect_right(ends, time, offsets[link], offsets[link + 1])
             for index in range(first, offsets[link + 1]):
                 if (start := self._find_departure(index, time)) < ends[index]:
                     departure, window = min((departure, window), (start, index))
                     break
-        return self._book_window(window, time, item.size) if window >= 0 else None
+        return window
 
     def _follow_cheapest_route(self, item: _Range, flow: Flow) -> _Hop | None:
         excluded = dict(self._policies.get_flow_restrictions(flow) or {})
@@ -126,7 +135,7 @@ class _Revision:
         )[1]:
             departure = self._find_departure(route[0], item.time)
             if departure < min(self.end, self._search.tables.ends[route[0]]):
-                return self._book_window(route[0], item.time, item.size)
+                return self._send_to_neighbor(item, self._search.get_receiver(route[0]), departure)
             if departure >= self.end:
                 break
             excluded[route[0]] = NEVER
@@ -135,11 +144,14 @@ class _Revision:
     def _find_departure(self, index: int, time: int) -> int:
         return max(time, int(self._search.tables.starts[index]) + self._airtimes[index])
 
-    def _book_window(self, index: int, time: int, size: int) -> _Hop:
+    def _book_window(self, index: int, time: int, size: int) -> tuple[_Hop, int]:
+        """Return the hop, and the part of `size` that does not fit before the window's end."""
         window, departure = GraphWindow(self._search, index), self._find_departure(index, time)
         airtime = int(size * window.byte_time)
-        self._airtimes[index] += airtime
-        return _Hop(window.receiver, min(window.end, departure + airtime) + window.latency)
+        excess = max(0, departure + airtime - window.end)
+        self._airtimes[index] += airtime - excess
+        hop = _Hop(window.receiver, departure + airtime - excess + window.latency)
+        return hop, excess and int(excess / window.byte_time)
 
 
 def _list_ranges(plan: Plan, time: int) -> list[_Range]:
