@@ -30,6 +30,8 @@ the past then has volumes but no location for each submission.
 
 Until the last step, a range counted as sent once it had started. An independent test (`unchanged-revision-loses-product`) found that an
 update with the same contacts then cost a product in 4 of 172 fully deliverable plans, and 0.5.0 in 2. Now it costs none in those.
+A quota takes whole ranges, so the past may strand one that the nodes would divide. Rounding to the nearest range instead cost a product
+in 3 of the 172, and was not kept.
 
 The stored traffic first had one row per submission. An independent test (`revision-expands-submissions`) measured 4.8 GB for 60 million,
 against 0.38 GB in 0.5.0. Above 100,000, neighboring submissions now share a row.

@@ -388,6 +388,8 @@ def test_clock_does_not_start_for_a_node_that_lost_its_store_in_the_fast_forward
     options = ("--speed", 100, "--fast-forward", "30000 s", "--payload", "virtual")
     run = FaultyRun(testbed, ring, 0, Random(1), *options)
     wait_until(run.has_advanced, "the nodes run")
+    if fault != "dead":
+        run.signal_nodes([0], signal.SIGSTOP)  # at once, before the fast-forward ends
     # While this lock is held, the supervisor leaves the start of the clock to a launcher.
     locks = ExitStack()
     request.addfinalizer(locks.close)
@@ -404,7 +406,6 @@ def test_clock_does_not_start_for_a_node_that_lost_its_store_in_the_fast_forward
         shutil.rmtree(directory)
         host.state.supervisor_lock.signal_holder(signal.SIGCONT)
     else:
-        run.signal_nodes([0], signal.SIGSTOP)
         assert host.get_status().nodes[0].phase < PHASE_RUNNING
         testbed.expected_exception = "^CorruptStoreError: .* was deleted or replaced while"
         detached = directory.rename(testbed.directory / "detached")

@@ -110,7 +110,9 @@ def test_power_loss_with_lost_stores_and_then_a_lost_host_lose_no_bundle(
         bundle = receiver.receive(TIMEOUT_S)
         assert bundle.payload == payload
         receiver.acknowledge(bundle)
-    wait_for_status(run_directory, "running", is_drained)
+    # The hosts are read in turn, so one status can miss bundles that move between two of them.
+    time_s = wait_for_status(run_directory, "running", is_drained).plan_time_s + 3600
+    wait_for_status(run_directory, "running", lambda s: is_drained(s) and s.plan_time_s > time_s)
     launcher.process.terminate()
     launcher.wait_for_exit()
     bundles = read_summary(run_directory)["bundles"]

@@ -8,15 +8,11 @@ import pytest
 from lighttime.client import Client
 from tests.client.test_integrity import pause_earth
 from tests.cluster.test_unreadable_payloads import FAIL_READS, UNREADABLE
+from tests.support.cluster import TIMEOUT_S
 from tests.support.live_run import LiveRun, make_chain_scenario
 
-BLOCKED_HOP = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="open-unreadable-expedited-blocks-hop.md"
-)
-RECEIVE_TIMEOUT_S = 10
 
-
-@pytest.mark.parametrize("priority", ["normal", pytest.param("expedited", marks=BLOCKED_HOP)])
+@pytest.mark.parametrize("priority", ["normal", "expedited"])
 def test_intact_bundle_passes_an_unreadable_one(testbed, customize_python, priority):
     customize_python(FAIL_READS)
     run = LiveRun(testbed, make_chain_scenario(), 1000, [])
@@ -29,7 +25,7 @@ def test_intact_bundle_passes_an_unreadable_one(testbed, customize_python, prior
     with Client(run.directory) as client, client.open_receiver("earth") as receiver:
         for payload in payloads:  # the first can leave before the refusal arrives
             client.submit("relay", "earth", payload)
-            receiver.acknowledge(bundle := receiver.receive(RECEIVE_TIMEOUT_S))
+            receiver.acknowledge(bundle := receiver.receive(TIMEOUT_S))
             received.append(bundle.payload)
     run.stop()
     assert received == payloads

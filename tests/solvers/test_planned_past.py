@@ -35,10 +35,9 @@ CONTACTS = [
         (receiver, sender, start + delay, end + delay + 200, 256_000, delay),
     )
 ]
-LOST_PRODUCT = pytest.mark.xfail(strict=True, reason="open-unchanged-revision-loses-product.md")
 
 
-@pytest.mark.parametrize("update_times", [[], pytest.param([13_500], marks=LOST_PRODUCT)], ids=str)
+@pytest.mark.parametrize("update_times", [[], [13_500]], ids=str)
 def test_update_with_the_same_contacts_delivers_every_product(update_times):
     flows = [
         make_flow(rover, "st", size=2_812_500, interval=10, count=10, lifetime=29_000)
@@ -54,7 +53,6 @@ def test_update_with_the_same_contacts_delivers_every_product(update_times):
     assert audit_ledgers(run_config, run_in_process(run_config)).bundles.delivered == 20
 
 
-@pytest.mark.xfail(strict=True, reason="open-revision-expands-submissions.md")
 def test_remaining_traffic_takes_no_memory_per_submission():
     submission_count = 3_000_000
     flow = make_flow("r0", "st", size=10, interval=0.001, count=submission_count)
