@@ -39,6 +39,13 @@ def test_copy_that_lacks_commits_of_its_deleted_original_fails(cluster, testbed,
     assert (tmp_path / "out/early").exists()
 
 
+def test_deactivation_leaves_nothing_in_shared_memory(cluster):
+    cluster.launcher.kill()
+    (host,) = find_local_hosts(cluster.run_directory)
+    end_supervisor(cluster, host.state.deactivate)
+    assert not list(host.state.runtime_directory.parent.glob(f"lighttime-{host.state.run_id}*"))
+
+
 def test_run_moves_whole_after_a_rename_has_ended_its_nodes(cluster, tmp_path):
     end_supervisor(cluster, lambda: cluster.run_directory.rename(tmp_path / "renamed"))
     wait_for_status(tmp_path / "renamed", "interrupted")

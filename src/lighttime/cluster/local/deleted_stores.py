@@ -28,6 +28,10 @@ def get_memory_watermark_path(runtime_directory: Path, node: int) -> Path:
     return runtime_directory / f"{node}{_SUFFIX}"
 
 
+def has_memory_watermarks(runtime_directory: Path) -> bool:
+    return any(runtime_directory.glob(f"*{_SUFFIX}"))
+
+
 def _get_record_path(runtime_directory: Path, run_id: str) -> Path:
     """Unlike the name of `runtime_directory`, this one is the same for a copy of the run."""
     return runtime_directory.with_name(f"lighttime-{run_id}.deleted")

@@ -345,11 +345,11 @@ class HostState:
         """Return whether all processes must start again, with new shared memory."""
         return self.restart_path.exists() or not self.table_path.exists()
 
-    def save_frames_if_deleted(self, has_lost_file: bool = False) -> None:
+    def save_frames_if_deleted(self) -> None:
         """The nodes must be dead. A deletion of `directory` may still be in progress."""
         paths = self.assignment_path, self.input_directory, self.directory / "nodes"
         with contextlib.suppress(OSError):
-            if has_lost_file or not all(map(Path.exists, paths)):
+            if not all(map(Path.exists, paths)):
                 save_deleted_frames(self.directory, self.runtime_directory, self.run_id)
 
     def remove_runtime_directory(self) -> None:

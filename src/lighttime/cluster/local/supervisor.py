@@ -26,7 +26,7 @@ import msgspec
 from lighttime.cluster.errors import DiskFullTimeoutError, RunError
 from lighttime.cluster.host import find_latest_pace
 from lighttime.cluster.local.command_log import CommandPublisher, create_runtime_log
-from lighttime.cluster.local.deleted_stores import require_deleted_frames
+from lighttime.cluster.local.deleted_stores import has_memory_watermarks, require_deleted_frames
 from lighttime.cluster.local.host_state import (
     STATUS_ERROR_COUNT,
     STATUS_EXIT_CAUSE,
@@ -88,6 +88,8 @@ from lighttime.transport.retry_log import RetryLog
 MAX_ERROR_COUNT: Final = 3
 _POLL_INTERVAL_S: Final = 0.05
 _SNAPSHOT_INTERVAL_S: Final = 5.0
+# A launcher deletes only `active_path`. Within this time, `mv` or `rm` has deleted other files too.
+_DELETION_DELAY_S: Final = 0.5
 _PR_SET_NAME: Final = 15
 _PR_SET_CHILD_SUBREAPER: Final = 36
 _WAKE_SIGNALS: Final = {signal.SIGCHLD, signal.SIGUSR1, signal.SIGTERM}
@@ -463,7 +465,9 @@ def _supervise_directory(state: HostState, path: Path, key: bytes | None) -> Non
         if is_over:
             state.deactivate()
         state.kill_processes()
-        state.save_frames_if_deleted(has_lost_file)
+        if has_lost_file and has_memory_watermarks(state.runtime_directory):
+            time.sleep(_DELETION_DELAY_S)
+        state.save_frames_if_deleted()
         if not state.has_unsaved_state():
             state.remove_runtime_directory()
 
