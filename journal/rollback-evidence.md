@@ -32,6 +32,8 @@ A power loss of the mirror's host within the kernel's writeback delay loses the 
 | **The leaving host, the proposer of each epoch, and the launcher** | Chosen. All three call `describe_lost_commit`. |
 
 A failure is cleared by the next epoch, so an operator could have ended the witness and resumed. The hosts therefore record the rollback in a file of its own.
+It also outlasts a second restore that removes the diverged replica before it has served. The run then needs `--force` although nothing is lost
+(seed 264438, one of about 150,000 schedules), which the oracle accepts.
 
 ## The model
 

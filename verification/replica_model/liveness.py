@@ -116,6 +116,8 @@ def _has_sufficient_disks(
     has_disk_fault = oracle.has_disk_fault()
     if len(machines) == len(HOST_NAMES) and not has_disk_fault:
         return True
+    if any(machine.disk.rollback for machine in machines):  # it outlasts the diverged replica
+        return False
     layout = oracle.chain[-1].layout
     epochs = [record.layout.epoch for record in oracle.chain if record.has_started]
     epochs += [layout.required_epoch, *(machine.disk.served_epoch for machine in machines)]
