@@ -110,6 +110,10 @@ def start_captured_run(testbed, names):
     wait_for_status(
         cluster.run_directory, "running", lambda s: not any(n.stored_bytes for n in s.nodes)
     )
+    # Hosts keep stores with custody. An acknowledgement makes rover's earlier release durable.
+    with Client(cluster.run_directory) as client, client.open_receiver("rover") as receiver:
+        client.submit("rover", "rover", b"local")
+        receiver.acknowledge(receiver.receive())
     (path,) = testbed.directory.glob(f"a/runs/*/pcap/{CAPTURE_NAME}")
     return cluster, path
 
