@@ -30,3 +30,20 @@ A scenario with only `[[changes]]` has no present, so there it joins the file th
 | Time that neither lists, such as a candidate | Planned values verified one pass where two were needed. | The link's median deviation. From `actual_contacts` only if it is for the worse, because a user copies the requested rate into that file. |
 | Recorded outages, and an error model | Drawing on top of them counts the damage twice in generated scenarios, whose actual contacts are one draw of the model. Replacing them lets `lost = "0.1%"` hide an outage under which half of all runs miss. Half of the samples of each kind would pass a miss rate of 6%. | Validation replays its seeds in both ways, and states the worse count. That doubles its replays if there are recorded outages, an error model and random losses, as in `halcyon`. |
 | An extension in a branch | As a pass of its own, it survived when its pass was lost. Redrawing the joined pass would unpair the options. | It has its pass's draws. |
+
+## The properties
+
+`verification.stated_answers` checks them on random missions.
+
+| Property | Seeds | Result | At aabbd0fe |
+|---|---|---|---|
+| A change equals the same edit of the own files | 1,100 | Contacts, crashes, products and settings were equal in all | 5 of 40 differed |
+| A request gives its stated result | 215 | 122 remedies and 91 pieces of advice held. Eight seeds [crashed](bugs/lost-node-with-moved-products.md), and pass now | not run |
+| Runs do not contradict the confidence | 480 | None did. One run [contradicted its own scenario](bugs/truncated-burst-is-measured-as-loss.md) | 1 of 80 did |
+
+The first property also compares the misses, which is not valid as first written. In 11 of 700 seeds they differed although the conditions were equal.
+In each, the fragment sizes of the first plan differed from those of the changed one, and a source keeps using the former. The comparison now needs
+equal sizes. On 400 new seeds, it then failed in 1 of 256: seed 2385 has 152 kB undelivered instead of 162 kB. Its nodes form other blocks, and the cause was not found.
+
+The third property first had little power: one deadline for all flows, and error models that caused misses by themselves, gave no failure at aabbd0fe in
+40 seeds. It now fits a deadline to each flow, and half of the seeds declare only a negligible risk. The last 120 seeds have that form.

@@ -89,6 +89,15 @@ def _list_conditions(scenario: Scenario) -> dict[str, set[object]]:
     }
 
 
+def _list_fragment_sizes(scenario: Scenario) -> set[tuple[object, ...]]:
+    plan = build_run_config(scenario, payload_mode="virtual").plan
+    return {
+        (flow.class_name, flow.source.node, flow.priority, flow.max_fragment_size)
+        for flow in plan.flows
+        if flow.count_submissions(plan.end)
+    }
+
+
 def _summarize_misses(outcome: Outcome) -> tuple[int, int, int]:
     return outcome.offered_bytes, outcome.undelivered_bytes, outcome.late_count
 
@@ -100,11 +109,10 @@ def check_changes(seed: int) -> Iterator[Check]:
     for name, values in _list_conditions(changed).items():
         extra, absent = values - expected[name], expected[name] - values
         yield name, f"has {extra}, lacks {absent}" * bool(extra or absent)
-    # Other link indexes, other flows or earlier traffic would meet other segment losses.
-    branches = changed.list_branches()
-    has_new_link = not np.diff(branches[0].contacts.offsets).all()
-    has_rules = any(branch.change.products for branch in branches)
-    if not ((has_new_link or has_rules or mission.backlog) and SampleModel(own).is_random()):
+    # Sources keep the fragment sizes of the first plan, and segment losses go by link index.
+    sizes = [_list_fragment_sizes(item) for item in (changed, own)]
+    has_new_link = not np.diff(changed.list_branches()[0].contacts.offsets).all()
+    if sizes[0] == sizes[1] and not (has_new_link and SampleModel(own).is_random()):
         results = [_summarize_misses(replay_scenario(item)) for item in (changed, own)]
         yield "result", f"{results[0]}, expected {results[1]}" * (results[0] != results[1])
 
