@@ -126,6 +126,9 @@ def test_ledger_and_input_of_a_rehearsal_have_its_commands(testbed, host_count):
         shutil.copytree(directory / name, archive / name)
     testbed.run_command("audit", archive, "--require-delivery")
     assert read_summary(archive)["digest"] == replay_rehearsal(archive).digest == summary["digest"]
+    write_files(testbed.directory / "export", {"scenario.toml": "outdated"})
+    testbed.run_command("control", archive, "export", "export", "--force")
+    assert len(load_scenario(testbed.directory / "export").scripted_changes) == 1
     commands = lighttime.open_run(directory).read_commands()
     log_path = directory / COMMAND_LOG_PATH
     for damaged in (log_path.read_text().replace("8000", "3000", 1), "{"):

@@ -40,7 +40,9 @@ def _describe_time(command: Command) -> str:
     return f"plan time {describe_duration(command.time)}"
 
 
-def _execute_action(run_directory: Path, action: Action, value: str, at: str | None) -> str:
+def _execute_action(
+    run_directory: Path, action: Action, value: str, at: str | None, overwrite: bool
+) -> str:
     """Return the line to print."""
     match action:
         case Action.PAUSE:
@@ -58,7 +60,7 @@ def _execute_action(run_directory: Path, action: Action, value: str, at: str | N
             # It imports the planner.
             from lighttime.cluster.launch.rehearsal_files import write_rehearsal
 
-            _print_warnings(write_rehearsal(run_directory, value))
+            _print_warnings(write_rehearsal(run_directory, value, overwrite))
             return f"Wrote the scenario {value}."
 
 
@@ -70,6 +72,7 @@ def control_command(
         str | None,
         typer.Option(metavar="T", help="The plan time of `apply`. [default: the earliest]"),
     ] = None,
+    force: Annotated[bool, typer.Option("--force", help="Let `export` replace files.")] = False,
 ) -> None:
     """Pause or continue a paced run, or change its speed or its plan."""
     if (value is None) == (action in _VALUE_NAMES):
@@ -77,8 +80,10 @@ def control_command(
         raise InputError(f"expected `{usage}`")
     if at is not None and action != Action.APPLY:
         raise InputError(f"--at applies only to `apply`; `{action}` takes effect at once")
+    if force and action != Action.EXPORT:
+        raise InputError("--force applies only to `export`")
     try:
-        typer.echo(_execute_action(run_directory, action, value or "", at))
+        typer.echo(_execute_action(run_directory, action, value or "", at, force))
     except RunError as error:
         typer.echo(f"error: {error}", err=True)
         raise typer.Exit(EXIT_UNDECIDED) from error

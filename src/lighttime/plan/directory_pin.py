@@ -34,6 +34,11 @@ def _restore_error_paths(error: Exception, directory: Path) -> None:
             setattr(error, name, restore_value(value))
 
 
+def list_pinned_descriptors(path: Path | None) -> list[int]:
+    """Return the descriptor that a child needs to use `path`, if `pin_directory` has given it."""
+    return [int(path.parts[4])] if path and path.is_relative_to("/proc/self/fd") else []
+
+
 @contextmanager
 def pin_directory(directory: Path) -> Iterator[Path]:
     """Yield a path to what is now at `directory`. The block's errors name `directory` instead.

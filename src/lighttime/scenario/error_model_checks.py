@@ -81,4 +81,11 @@ def check_error_model(document: Document, model: ErrorModel, plan: Plan) -> list
             _check_event_count(document, key_path, count, "outages")
         if not is_used:
             warnings.append(f"{document.locate(key_path)}: the rule matches no link of the plan")
+            continue
+        warnings += [
+            f"{document.locate((*key_path, key))}: {pattern!r} matches no link of the plan"
+            for key, patterns in (("link", rule.link), ("link_type", rule.link_type))
+            for pattern in (patterns if isinstance(patterns, list) else ())
+            if not matcher.match_links(**{"link": None, "link_type": None, key: pattern}).any()
+        ]
     return warnings

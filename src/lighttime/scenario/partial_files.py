@@ -1,6 +1,5 @@
 """The planned contacts of which an `actual_contacts` file or a plan update says nothing."""
 
-from contextlib import suppress
 from operator import attrgetter
 from typing import Final
 
@@ -11,6 +10,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.units import format_count
 from lighttime.scenario.contact_list import (
+    DEFAULT_LINK_TYPE,
     ContactList,
     build_actual_table,
     compute_link_keys,
@@ -27,6 +27,28 @@ LinkMask = NDArray[np.bool_]
 _MAX_LISTED_LINKS: Final = 8
 
 
+def _find_skipped_links(
+    plan: Plan, resolver: NodeResolver, source: str, destination: str, link_type: str
+) -> list[int]:
+    """Return the links of a skipped row. Without a link type, it means all between its nodes."""
+    try:
+        links = plan.find_links(resolver.find_node(source), resolver.find_node(destination))
+    except InputError:
+        return []
+    typed = [link for link in links if plan.link_types[plan.link_type[link]] == link_type]
+    return typed or (list(links) if link_type == DEFAULT_LINK_TYPE else [])
+
+
+def _describe_unknown_links(plan: Plan, contacts: ContactList) -> list[str]:
+    resolver = NodeResolver(plan.nodes)
+    return [
+        f"a skipped row has the link {link[0]}->{link[1]} ({link[2]}), which the plan lacks, so it "
+        "marks no link as down"
+        for link in sorted(set(contacts.skipped_links))
+        if not _find_skipped_links(plan, resolver, *link)
+    ][:_MAX_LISTED_LINKS]
+
+
 def _find_unlisted_links(plan: Plan, contacts: ContactList, candidates: LinkMask) -> LinkMask:
     """Return the `candidates` among the links of `plan` that have no row in `contacts`.
 
@@ -39,10 +61,8 @@ def _find_unlisted_links(plan: Plan, contacts: ContactList, candidates: LinkMask
     keys = compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
     is_unlisted &= ~np.isin(keys, compute_link_keys(rows.source, rows.destination, rows.link_type))
     resolver = NodeResolver(plan.nodes)
-    for source, destination, link_type in contacts.skipped_links:
-        with suppress(InputError, ValueError):
-            link = *map(resolver.find_node, (source, destination)), plan.link_types.index(link_type)
-            is_unlisted &= keys != compute_link_keys(*map(np.array, link))
+    for link in set(contacts.skipped_links):
+        is_unlisted[_find_skipped_links(plan, resolver, *link)] = False
     return is_unlisted
 
 
@@ -131,6 +151,8 @@ def apply_coverage(
     if additions := describe_absent_additions(plan, revisions, table):
         warnings = additions  # which also cover the links that only updates have
         unlisted_links &= np.diff(revisions[0].contacts.offsets) > 0
+    if coverage == "listed_links" and unlisted_links.any():
+        warnings += _describe_unknown_links(plan, actual)
     if coverage is None:
         warnings += _describe_unlisted_links(plan, unlisted_links)
     return table, warnings

@@ -25,6 +25,7 @@ NodeMask = NDArray[np.bool_]
 _MAX_IGNORED_DELAY: Final = SECOND
 _EARTH_NODE: Final = re.compile(r"(?i)dss[-_ ]?\d+|dsn|earth")
 _TRANSMIT_TERM: Final = re.compile(r"(?i)^ett$|transmi")
+_UTC_STATEMENT: Final = re.compile("(?i)utc|gmt")
 _MAX_LISTED_NODES: Final = 8
 _ADVICE: Final = (
     f"name the nodes at which the times hold with {describe_option('time_reference')}; "
@@ -75,6 +76,29 @@ def _find_received_rows(contacts: ContactList, reference: NodeMask) -> NDArray[n
     return reference[contacts.destination] & ~reference[contacts.source]
 
 
+def _resolve_statements(
+    contacts: ContactList, distant: ContactList, nodes: list[Node], has_option: bool
+) -> dict[ReferenceStatement, NodeMask]:
+    """Return the statements that identify nodes, lists first. All lists have their union."""
+    resolved = {
+        item: mask
+        for item in sorted(contacts.reference_statements, key=lambda item: item.kind != "nodes")
+        if (mask := _resolve_statement(item, distant, nodes, has_option)) is not None
+    }
+    lists = [item for item in resolved if item.kind == "nodes"]
+    if lists:
+        union: NodeMask = np.logical_or.reduce([resolved[item] for item in lists])
+        resolved |= dict.fromkeys(lists, union)
+        rows = _find_received_rows(distant, union)
+        for item, mask in resolved.items():
+            if (rows != _find_received_rows(distant, mask)).any():
+                raise InputError(
+                    f"{contacts.path}:{item.line}: the file states both {lists[0].text!r} and "
+                    f"{item.text!r}, which put different contacts in receive time; remove one"
+                )
+    return resolved
+
+
 def _select_reference(
     contacts: ContactList, nodes: list[Node], option: NodeMask | None, warnings: list[str]
 ) -> NodeMask | None:
@@ -93,17 +117,25 @@ def _select_reference(
             f"{contacts.path}:{second.line}: the file states both {first.text!r} and "
             f"{second.text!r}; give all times at the same end of each link"
         )
-    for statement in sorted(statements, key=lambda item: item.kind != "nodes"):
-        reference = _resolve_statement(statement, distant, nodes, option is not None)
-        if reference is None:
-            continue
+    resolved = _resolve_statements(contacts, distant, nodes, option is not None)
+    for statement in statements if len(distant.start) and (resolved or option is not None) else ():
+        is_known = statement in resolved or _UTC_STATEMENT.match(statement.text)
+        if statement.kind == "nodes" and not is_known:
+            warnings.append(
+                f"{contacts.path}:{statement.line}: the file states {statement.text!r}, which is "
+                "ignored, since the plan lacks one of those nodes"
+            )
+    if resolved:
+        statement, reference = next(iter(resolved.items()))
         rows = _find_received_rows(distant, reference)
         if option is None or (rows != _find_received_rows(distant, option)).any():
             names = [nodes[index].name for index in np.flatnonzero(reference)]
             names[_MAX_LISTED_NODES:] = ["..."] * (len(names) > _MAX_LISTED_NODES)
             remark = "" if option is None else ", whatever time reference is given elsewhere"
+            texts = dict.fromkeys(item.text for item in resolved if item.kind == "nodes")
             warnings.append(
-                f"{contacts.path}:{statement.line}: the file states {statement.text!r}, so its "
+                f"{contacts.path}:{statement.line}: the file states "
+                f"{' and '.join(map(repr, texts or [statement.text]))}, so its "
                 f"times hold at {', '.join(names)}{remark}: contacts that arrive there are in "
                 "receive time, and all others in transmit time"
             )
@@ -115,7 +147,7 @@ def _select_reference(
                 f"{location}: the file states {statement.text!r}, but not which nodes are on "
                 f"Earth; {_ADVICE}"
             )
-        if statement.kind == "mention" or not re.match("(?i)utc|gmt", statement.text):
+        if statement.kind == "mention" or not _UTC_STATEMENT.match(statement.text):
             warnings.append(
                 f"{location}: the file mentions {statement.text!r}, but its times are read as "
                 f"transmit times; if that is wrong, {_ADVICE}"

@@ -28,6 +28,7 @@ from lighttime.emulator.shards.messages import (
     select_main_tables,
 )
 from lighttime.ledger.schema import ALL_KINDS
+from lighttime.plan.directory_pin import list_pinned_descriptors
 from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.scenario.run_config import RunConfig
 
@@ -95,6 +96,7 @@ class ShardedDriver:
                 [sys.executable, "-P", "-m", _SERVER_MODULE, str(os.getpid())],
                 stdin=subprocess.PIPE,
                 pass_fds=descriptors
+                + list_pinned_descriptors(capture_directory)
                 + [item for box in self._mailboxes for item in box.descriptors],
                 start_new_session=True,  # the caller handles interrupts
                 env=os.environ

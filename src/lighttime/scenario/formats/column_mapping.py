@@ -1,7 +1,7 @@
 """Titles of a table that the user has assigned to its fields."""
 
 import re
-import unicodedata
+from dataclasses import replace
 from typing import Final
 
 from lighttime.plan.document import describe_unknown_name
@@ -9,6 +9,7 @@ from lighttime.plan.errors import InputError
 from lighttime.scenario.formats.csv_header import (
     Field,
     Header,
+    extract_letters,
     find_header,
     find_meaning,
     get_scale,
@@ -16,6 +17,7 @@ from lighttime.scenario.formats.csv_header import (
 )
 from lighttime.scenario.formats.options import ColumnMapping, describe_option
 from lighttime.scenario.formats.reference_statements import remove_reference_term
+from lighttime.scenario.formats.time_zones import ZONE_NAME, ZoneStatement
 
 _STATUS_FIELDS: Final = {"status": Field("status", "status")}
 # Readers prefer the columns of each value to that of its key. A mapped key must win instead.
@@ -34,6 +36,19 @@ _EXAMPLE_UNITS: Final = {
     "range": ("km",),
     "probability": ("%",),
 }
+# "MET" and "GET" are elapsed times, and "EST." is an estimate.
+_OTHER_TIME_SYSTEM: Final = re.compile(
+    rf"\b(?:(?!(?:SET|LAST|TEST|MET|GET|EST\.)){ZONE_NAME}|(?i:local|tai|tdb|gps)\b)"
+)
+
+
+def _add_zone_statement(header: Header) -> Header:
+    """A mapped title that names a time system has the effect of a remark that does."""
+    for column in header.columns.values():
+        title = remove_reference_term(column.title).replace("_", " ")
+        if column.kind in ("time", "date") and _OTHER_TIME_SYSTEM.search(title):
+            return replace(header, zone_statement=ZoneStatement(header.line, column.title, True))
+    return header
 
 
 class MappedFields:
@@ -70,8 +85,7 @@ class MappedFields:
                     f"columns: the unit of {title!r} is unknown; if it is none, state one in "
                     f"the key, as in {examples}"
                 )
-            letters = re.sub(r"[\W_]", "", unicodedata.normalize("NFKC", name).lower())
-            self.fields[meaning] = Field(letters, kind, is_mapped=True)
+            self.fields[meaning] = Field(extract_letters(name), kind, title)
         replaced = {item for key in self.fields for item in _PREFERRED_MEANINGS.get(key, ())}
         replaced.update(self.fields)
         self.fields |= {key: field for key, field in fields.items() if key not in replaced}
@@ -86,7 +100,7 @@ class MappedFields:
         missing_titles = [title for key, title in self._titles.items() if key not in columns]
         if header and not missing_titles:
             self._assign_units(path, header)
-            return header
+            return _add_zone_statement(header)
         if not is_required:
             return None
         raise InputError(

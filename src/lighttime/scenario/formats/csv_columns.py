@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import replace
+from typing import Final
 
 from lighttime.plan.errors import InputError
 from lighttime.scenario.formats.csv_cells import read_other_cells
@@ -15,6 +16,9 @@ from lighttime.scenario.formats.csv_header import (
 )
 from lighttime.scenario.formats.csv_status import StatusVocabulary, find_status_columns
 from lighttime.scenario.formats.reference_statements import find_column_statements
+
+# The columns that give one quantity at a contact's start and at its end.
+_PAIRED_MEANINGS: Final = {"delay": "end_delay", "end_delay": "delay"}
 
 
 def _describe_titles(meanings: list[str], columns: dict[str, Column]) -> str:
@@ -88,6 +92,13 @@ def assign_other_columns(
         except InputError as error:
             description = header.describe_column(position)
             raise InputError(f"{path}:{header.line}: {description} {error}") from error
+        targets += [
+            other
+            for meaning in targets
+            if (other := _PAIRED_MEANINGS.get(meaning)) in columns
+            and not columns[other].unit
+            and columns[other].unit_position is None
+        ]
         for meaning in targets:
             column = columns[meaning]
             # Beside rows that state a unit, a row without one is not in bytes or seconds.
@@ -96,6 +107,11 @@ def assign_other_columns(
             columns[meaning] = column._replace(unit_position=position, scale=scale)
         if cells and not targets:
             other_cells[position] = cells
+    for meaning, other in _PAIRED_MEANINGS.items():
+        # Beside a delay in minutes, a bare number is not evidently in seconds.
+        bare, stated = columns.get(meaning), columns.get(other)
+        if bare and stated and stated.unit and not bare.unit and stated.scale != bare.scale:
+            columns[meaning] = bare._replace(scale=None)
     return replace(
         header, columns=columns, other_cells=other_cells, reference_statements=tuple(statements)
     )

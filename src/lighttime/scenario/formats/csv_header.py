@@ -42,7 +42,7 @@ _MAX_HEADER_LINE: Final = 100
 class Field(NamedTuple):
     pattern: str  # matches a lowercase title without punctuation
     kind: Kind
-    is_mapped: bool = False  # whether the user has named the title
+    mapped_title: str = ""  # if the user has named one
 
 
 # The columns that complete a time of day.
@@ -117,9 +117,29 @@ def get_scale(kind: Kind, unit: str) -> float | None:
     return None
 
 
-def _parse_titles(titles: list[str], fields: dict[str, Field]) -> list[tuple[str, Column]]:
+def extract_letters(title: str) -> str:
+    return re.sub(r"[\W_]", "", unicodedata.normalize("NFKC", title).lower())
+
+
+def _find_mapped_positions(titles: list[str], fields: dict[str, Field]) -> dict[int, str]:
+    """Return the meaning of each title that the user has named in full, apart from a unit row."""
+    positions: dict[int, str] = {}
+    for meaning, field in fields.items():
+        if letters := extract_letters(field.mapped_title):
+            for names in (titles, [title.rpartition(" ")[0] for title in titles]):
+                if found := [i for i, name in enumerate(names) if extract_letters(name) == letters]:
+                    positions |= dict.fromkeys(found, meaning)
+                    break
+    return positions
+
+
+def _parse_titles(titles: list[str], all_fields: dict[str, Field]) -> list[tuple[str, Column]]:
     columns, plain_meanings = [], set()
+    mapped = _find_mapped_positions(titles, all_fields)
+    other_fields = {key: field for key, field in all_fields.items() if key not in mapped.values()}
     for position, full_title in enumerate(titles):
+        key = mapped.get(position)
+        fields = {key: all_fields[key]} if key else other_fields
         title = remove_reference_term(full_title)
         words = _WORD.findall(_TIME_FORMAT.sub("UTC", title))
         name = "".join(word for word in words[:-1] if word not in ("in", "UTC"))
@@ -132,7 +152,7 @@ def _parse_titles(titles: list[str], fields: dict[str, Field]) -> list[tuple[str
             continue
         kind = fields[meaning].kind
         scale = get_scale(kind, unit)
-        needs_unit = kind == "range" and not fields[meaning].is_mapped
+        needs_unit = kind == "range" and not fields[meaning].mapped_title
         if scale or (not needs_unit and (not unit or _is_unscaled(kind, unit))):
             columns.append((meaning, Column(position, full_title, kind, unit, scale)))
             if title == full_title:

@@ -189,6 +189,13 @@ def _add_reverse_rows(contacts: ContactList, rates: IntArray) -> ContactList:
     is_kept[::2] |= rates == 0  # such a row is refused later
     skipped_links = [*contacts.skipped_links]
     skipped_links += [(peer, node, link_type) for node, peer, link_type in contacts.skipped_links]
+    nodes, omitted = both.node_names, both.select_rows(~is_kept)
+    skipped_links += [
+        (nodes[source], nodes[destination], both.link_types[link_type])
+        for source, destination, link_type in np.unique(
+            [omitted.source, omitted.destination, omitted.link_type], axis=1
+        ).T
+    ]
     return replace(both.select_rows(is_kept), has_two_way_passes=True, skipped_links=skipped_links)
 
 
@@ -201,7 +208,7 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     has_range = "range" in columns and "delay" not in columns
     if not has_range:
         columns.pop("range", None)
-    if not has_range or "end_delay" in columns:
+    if "end_delay" in columns:
         columns.pop("end_range", None)
     defaults = {"link_type": DEFAULT_LINK_TYPE} | ({"loss": "0"} if "loss" in columns else {})
     defaults |= {key: "-1" for key in ("acquisition_time", *_END_MEANINGS) if key in columns}

@@ -51,6 +51,7 @@ PRODUCT_STATUSES: Final = StatusVocabulary(
 _FLAG_TITLE: Final = re.compile(
     "(?:is)?(?:(?P<negative>cancell?ed|deleted|disabled)|scheduled|confirmed|booked|active|enabled)"
 )
+_STATUS_TITLE: Final = "status|state|outcome|result|disposition"
 _TRUE_WORDS: Final = ("true", "yes", "y", "1", "x")
 _FALSE_WORDS: Final = ("false", "no", "n", "0")
 
@@ -64,13 +65,30 @@ def _match_word(word: str, vocabulary: StatusVocabulary) -> Status | None:
     return next((status for status in patterns if re.fullmatch(patterns[status], word)), None)
 
 
+def _classify_title(title: str, vocabulary: StatusVocabulary) -> Status:
+    """Return the status that "yes" means under `title`."""
+    if flag := _FLAG_TITLE.fullmatch(_normalize_word(title)):
+        return Status.ABSENT if flag["negative"] else Status.PRESENT
+    words = set(re.findall(r"[^\W_]+", re.sub(r"\(.*?/.*?\)", "", title.lower())))
+    statuses = {_match_word(word, vocabulary) for word in words}
+    if words & {"not", "no", "non"}:
+        return Status.UNKNOWN
+    if Status.ABSENT in statuses:
+        return Status.ABSENT
+    return Status.PRESENT if Status.PRESENT in statuses else Status.UNKNOWN
+
+
 def classify_cell(title: str, cell: str, vocabulary: StatusVocabulary) -> Status:
     word = _normalize_word(cell)
     flag = _FLAG_TITLE.fullmatch(_normalize_word(title))
     if not word:
         return Status.UNCERTAIN if flag and not flag["negative"] else Status.PRESENT
-    if flag and word in _TRUE_WORDS + _FALSE_WORDS:
-        return Status.ABSENT if (word in _TRUE_WORDS) == bool(flag["negative"]) else Status.PRESENT
+    if word in _TRUE_WORDS + _FALSE_WORDS:
+        if (meaning := _classify_title(title, vocabulary)) is not Status.UNKNOWN:
+            is_absent = (word in _TRUE_WORDS) == (meaning is Status.ABSENT)
+            return Status.ABSENT if is_absent else Status.PRESENT
+        if not re.search(_STATUS_TITLE, title.lower()):
+            return Status.UNKNOWN
     # A remark may follow the status, as in "cancelled - weather".
     first_word = _normalize_word(re.split(r" - |[(:]", cell)[0])
     status = _match_word(word, vocabulary) or _match_word(first_word, vocabulary)
@@ -85,7 +103,7 @@ def _is_status_column(title: str, cells: list[str], vocabulary: StatusVocabulary
         # "scheduled" may also hold minutes, and "disabled" the names of services.
         return "cancel" in flag[0] or set(words) <= {"", *_TRUE_WORDS, *_FALSE_WORDS}
     match = re.fullmatch(
-        f"(?:{vocabulary.subjects})?(status|state|outcome|result|disposition)",
+        f"(?:{vocabulary.subjects})?({_STATUS_TITLE})",
         _normalize_word(title),
     )
     # A `state` may also be part of a station's address, such as "OK".

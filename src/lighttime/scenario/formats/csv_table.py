@@ -11,7 +11,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from lighttime.plan.constants import MINUTE, NEVER, SECOND
+from lighttime.plan.constants import HOUR, MINUTE, NEVER, SECOND
 from lighttime.plan.errors import MAX_SIMILAR_MESSAGES, InputError, describe_omitted_messages
 from lighttime.plan.model import FloatArray, IntArray
 from lighttime.plan.units import (
@@ -150,7 +150,7 @@ class CsvTable:
         if cells.n_unique() == 1:  # one value sets no row apart from the others
             values[Status.UNCERTAIN] += values[Status.UNKNOWN]
             values[Status.UNKNOWN] = []
-        if any(values[Status.PRESENT]):
+        if values[Status.PRESENT] or values[Status.UNCERTAIN]:
             values[Status.ABSENT] += values[Status.OFFERED]
         effects = {
             Status.ABSENT: "skipped",
@@ -289,7 +289,10 @@ class CsvTable:
         self, meaning: str, mask: NDArray[np.bool_], parse_cell: Callable[[str], int]
     ) -> IntArray:
         """Return `parse_cell` of the cells that `mask` selects, and 0 for those it refuses."""
-        cells, remainders = _split_hours(self.cells[meaning].filter(mask).cast(pl.String))
+        cells = self.cells[meaning].filter(mask).cast(pl.String)
+        if (column := self.header.columns.get(meaning)) and column.scale == HOUR:
+            cells = cells.str.replace(r"^\d+:[0-5]\d$", "${0}:00")
+        cells, remainders = _split_hours(cells)
         return self.map_cells(meaning, mask, cells, parse_cell) + remainders
 
     def map_cells(

@@ -11,6 +11,7 @@ from lighttime.plan.constants import DAY, HOUR, NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 from lighttime.scenario.formats import times
+from lighttime.scenario.formats.csv_header import extract_letters
 from lighttime.scenario.formats.csv_table import CsvTable, parse_offset
 from lighttime.scenario.formats.reference_statements import is_reference_cell
 from lighttime.scenario.formats.time_zones import MONTH, ZONE_NAME, ZoneStatement
@@ -193,7 +194,12 @@ class TimeParser:
         columns = table.header.columns
         labels = [key for key in columns if columns[key].kind == "label" or key == "flow"]
         has_years = "year" in columns and table.cells["year"].filter(mask).n_unique() > 1
-        if has_month or has_years or _may_restart(dates // DAY, table.cells.filter(mask), labels):
+        days = np.unique(dates // DAY)
+        # Sorted by the day of the month, the end of one month follows the start of the next.
+        is_day_of_month = meaning == "day" and extract_letters(columns[meaning].title) == "day"
+        has_gap = is_day_of_month and 28 <= days[-1] <= 31 and np.diff(days).max(initial=0) > 15
+        may_restart = has_month or has_years or has_gap
+        if may_restart or _may_restart(dates // DAY, table.cells.filter(mask), labels):
             message = "day numbers that restart are ambiguous; give dates such as 2030-01-31"
             table.reject_cells(meaning, mask, lambda _: message)
         if self.first_day is None:

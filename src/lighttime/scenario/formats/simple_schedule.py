@@ -80,11 +80,14 @@ def _get_aperture(activity: _Element) -> tuple[str, str]:
     return attributes.get("siteRef", "").strip(), attributes.get("apertureRef", "").strip()
 
 
-def _add_activity(reader: LineReader, user: str, station: str, activity: _Element) -> None:
+def _add_activity(
+    reader: LineReader, user: str, station: str, activity: _Element, bands: dict[str, str]
+) -> bool:
+    """Return whether `activity` is booked. `bands` has the first spelling of each, in uppercase."""
     status = activity.get_value("activityStatus").upper()
     if user.upper() in _UNALLOCATED_USERS or status in _UNBOOKED_STATUSES:
         reader.add_warning(f"an activity of {user} that is {status} is skipped")
-        return
+        return False
     if status == "TENTATIVE":
         reader.add_warning("a TENTATIVE activity is kept")
     elif status != "COMMITTED":
@@ -100,21 +103,25 @@ def _add_activity(reader: LineReader, user: str, station: str, activity: _Elemen
     for service in activity.find_all("serviceInfo"):
         if (kind := service.get_value("serviceType").upper()) in _IS_DOWNLINK:
             band = service.attributes.get("frequencyBand", "").strip()
-            services.append((_IS_DOWNLINK[kind], band))
+            services.append((_IS_DOWNLINK[kind], bands.setdefault(band.upper(), band)))
         elif kind not in _SERVICES_WITHOUT_DATA:
             reader.add_warning(
                 f"the serviceType {kind!r} gives no contact; only {', '.join(_IS_DOWNLINK)} do"
             )
     if not services:
         reader.add_warning(f"an activity without {' or '.join(_IS_DOWNLINK)} is skipped")
+    directions = {is_downlink for is_downlink, band in services if band}
     for is_downlink, band in dict.fromkeys(services):
+        if not band and is_downlink in directions:  # it names no carrier of its own
+            continue
         source, destination = (user, station) if is_downlink else (station, user)
         rate = None if is_downlink else reader.options.reverse_rate
         rate = reader.get_default_rate() if rate is None else rate
         delay = reader.get_default_delay("a schedule has no light times")
-        link_type = band if band.upper() not in ("", "N/A") else DEFAULT_LINK_TYPE
+        link_type = band or DEFAULT_LINK_TYPE
         if rate:
             reader.add_contact(Contact(source, destination, start, end, rate, delay, 0, link_type))
+    return True
 
 
 def read_simple_schedule(path: Path, options: PlanOptions) -> ContactList:
@@ -125,11 +132,14 @@ def read_simple_schedule(path: Path, options: PlanOptions) -> ContactList:
         (site, aperture): aperture if site_counts[aperture] == 1 else f"{site}-{aperture}"
         for site, aperture in apertures
     }
+    bands, skipped_links = {"N/A": ""}, []
     for package in root.find_all("scheduledPackage"):
         for activity in package.find_all("scheduledActivity"):
             with reader.read_line(activity.line):
-                station = stations[_get_aperture(activity)]
-                _add_activity(reader, package.get_value("user"), station, activity)
-    contacts = reader.build_list()
+                user, station = package.get_value("user"), stations[_get_aperture(activity)]
+                if not _add_activity(reader, user, station, activity, bands):
+                    skipped_links += [(user, station, DEFAULT_LINK_TYPE)]
+                    skipped_links += [(station, user, DEFAULT_LINK_TYPE)]
+    contacts = replace(reader.build_list(), skipped_links=skipped_links)
     names = ", ".join(sorted({*stations.values()} & {*contacts.node_names}))
     return replace(contacts, reference_statements=[ReferenceStatement(root.line, names, "nodes")])

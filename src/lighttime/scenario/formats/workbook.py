@@ -3,13 +3,13 @@
 import contextlib
 import csv
 import io
+import itertools
 import re
 import warnings
 import zipfile
 import zlib
 from collections.abc import Iterator
-from datetime import date, datetime, time, timedelta
-from decimal import Decimal
+from datetime import time, timedelta
 from pathlib import Path
 from typing import Any, Final
 from xml.etree.ElementTree import ParseError
@@ -17,11 +17,16 @@ from xml.parsers import expat
 
 from lighttime.plan.document import describe_unknown_name, read_text
 from lighttime.plan.errors import InputError
+from lighttime.scenario.formats.workbook_cells import format_cell
 from lighttime.scenario.formats.xml_file import create_xml_parser
 
 MAX_UNPACKED_SIZE: Final = 100_000_000  # of all parts: about 250,000 rows of eight cells
 MAX_CELL_COUNT: Final = 5_000_000  # of one sheet, with the empty ones before the last of a row
-_MAX_DAY_COUNT: Final = 59  # openpyxl gives the serial numbers 59 and 60 the same date
+_MAX_COLUMN_COUNT: Final = 16_384  # of the file format
+_FULL_CALCULATION: Final = re.compile(rb"""fullCalcOnLoad=["'](1|true)""")
+_ROW_END: Final = re.compile(rb"</(?:\w+:)?row>")
+_CELL_START: Final = re.compile(rb"<(?:\w+:)?c[\s/>]")
+_VALUE_START: Final = re.compile(rb"<(?:\w+:)?[vtf][\s>]")
 _NAME: Final = re.compile(r"(.*\.xlsx)(?:#(.*))?", re.IGNORECASE | re.DOTALL)
 _READ_ERRORS: Final = (
     *(zipfile.BadZipFile, zlib.error, expat.ExpatError, ParseError, EOFError),
@@ -50,6 +55,18 @@ def _check_archive(path: Path) -> None:
                     parser.Parse(chunk)
 
 
+def _read_source(sheet: Any) -> bytes:
+    with sheet._get_source() as file:
+        return bytes(file.read())
+
+
+def _has_values(path: Path, sheet: Any) -> bool:
+    """openpyxl pads each row up to its last formatted cell, so the source is searched first."""
+    return bool(_VALUE_START.search(_read_source(sheet))) and any(
+        cell.value for row in _iterate_rows(path, sheet) for cell in row
+    )
+
+
 def _select_sheet(path: Path, workbook: Any, name: str | None) -> Any:
     sheets = {sheet.title: sheet for sheet in workbook.worksheets}
     for sheet in sheets.values():
@@ -61,7 +78,7 @@ def _select_sheet(path: Path, workbook: Any, name: str | None) -> Any:
     names = [
         name
         for name, sheet in sheets.items()
-        if sheet.sheet_state == "visible" and any(map(any, sheet.values))
+        if sheet.sheet_state == "visible" and _has_values(path, sheet)
     ]
     if len(names) > 1:
         raise InputError(
@@ -87,7 +104,18 @@ def _check_cell_count(path: Path, cell_count: int) -> None:
         )
 
 
+def _check_row_widths(path: Path, content: bytes) -> None:
+    """openpyxl builds all cells of a row before it returns any."""
+    bounds = itertools.chain([0], map(re.Match.end, _ROW_END.finditer(content)), [len(content)])
+    for start, end in itertools.pairwise(bounds):
+        if end - start > _MAX_COLUMN_COUNT and any(
+            itertools.islice(_CELL_START.finditer(content, start, end), _MAX_COLUMN_COUNT, None)
+        ):
+            raise InputError(f"{path}: a row of the sheet has over {_MAX_COLUMN_COUNT:,} cells")
+
+
 def _iterate_rows(path: Path, sheet: Any) -> Iterator[Any]:
+    _check_row_widths(path, _read_source(sheet))
     cell_count = 0
     for row in sheet.rows:
         _check_cell_count(path, cell_count := cell_count + max(1, len(row)))
@@ -105,29 +133,33 @@ def _list_merged_ranges(path: Path, sheet: Any) -> list[tuple[range, range]]:
             left, top, right, bottom = CellRange(attributes["ref"]).bounds
             ranges.append((range(top - 1, bottom), range(left - 1, right)))
 
-    with sheet._get_source() as file:
-        if b"mergeCell" in (content := file.read()):
-            parser = create_xml_parser(str(path))
-            parser.StartElementHandler = add_range
-            parser.Parse(content, True)
+    if b"mergeCell" in (content := _read_source(sheet)):
+        parser = create_xml_parser(str(path))
+        parser.StartElementHandler = add_range
+        parser.Parse(content, True)
     return ranges
+
+
+def _is_data_row(row: list[str]) -> bool:
+    """A row of titles has no cell that starts with a digit, and no two that have one."""
+    cells = [cell for cell in row if re.search(r"\d", cell)]
+    return len(cells) > 1 or (sum(map(bool, row)) > 1 and any(cell[0].isdigit() for cell in cells))
 
 
 def _fill_merged_ranges(
     path: Path, rows: list[list[str]], ranges: list[tuple[range, range]]
 ) -> None:
-    """Copy the value of each range that starts in a row of data to its other cells.
+    """Copy the value of each range that covers a row of data to its other cells.
 
-    A row of titles has no cell that starts with a digit. Rows and columns without a value of
-    their own only enlarge the merged cells, and stay empty.
+    Rows and columns without a value of their own only enlarge the merged cells, and stay empty.
     """
     counts = [sum(map(bool, row)) for row in rows]
-    has_number = [any(cell[:1].isdigit() for cell in row) for row in rows]
+    is_data = list(map(_is_data_row, rows))
     used_columns = {index for row in rows for index, cell in enumerate(row) if cell}
     width, cell_count = max(used_columns, default=0) + 1, 0
     for row_indexes, indexes in ranges:
         top, left = row_indexes.start, indexes.start
-        if top >= len(rows) or left >= len(rows[top]) or counts[top] < 2 or not has_number[top]:
+        if top >= len(rows) or left >= len(rows[top]) or not any(is_data[top : row_indexes.stop]):
             continue
         row_indexes, indexes = row_indexes[: len(rows) - top], indexes[: max(0, width - left)]
         _check_cell_count(path, cell_count := cell_count + len(row_indexes) * indexes.stop)
@@ -137,31 +169,11 @@ def _fill_merged_ranges(
                 row[index] = rows[top][left]
 
 
-def _get_cell_value(cell: Any) -> Any:
-    """A time outside 0:00 to 24:00 is a duration, which openpyxl returns as a date near day 0."""
-    value = cell.value
-    if isinstance(value, datetime) and value.year < 1905 and ":" in cell.number_format:
-        from openpyxl.utils.datetime import to_excel
-
-        if (day_count := to_excel(value, cell.parent.parent.epoch)) < _MAX_DAY_COUNT:
-            return timedelta(days=day_count)
-    return value
-
-
-def _format_cell(cell: Any) -> str:
-    """Return the whole value, whatever digits the sheet shows."""
-    value = _get_cell_value(cell)
-    if isinstance(value, date | time):
-        return value.isoformat()
-    if isinstance(value, timedelta):
-        minutes, rest = divmod(abs(value), timedelta(minutes=1))
-        sign = "-" * (value < timedelta())
-        return f"{sign}{minutes // 60}:{minutes % 60:02}:{rest.total_seconds():06.3f}"
-    if type(value) in (int, float):
-        number = Decimal(f"{value:.15g}" if type(value) is float else value)
-        is_percentage = "%" in re.sub(r'"[^"]*"|\\.', "", cell.number_format or "")
-        return f"{(number * 100).normalize():f}%" if is_percentage else f"{number:f}"
-    return " ".join(str("" if value is None else value).splitlines())
+def _has_uncalculated_formulas(path: Path) -> bool:
+    """Return whether the writer asks for a calculation. It then may store 0 as each result."""
+    with zipfile.ZipFile(path) as archive:
+        names = [name for name in archive.namelist() if name.endswith("workbook.xml")]
+        return any(_FULL_CALCULATION.search(archive.read(name)) for name in names)
 
 
 def _read_cells(path: Path, sheet_name: str | None) -> list[list[str]]:
@@ -169,20 +181,21 @@ def _read_cells(path: Path, sheet_name: str | None) -> list[list[str]]:
     with _open_sheet(path, sheet_name, has_formulas=True) as sheet:
         for row in _iterate_rows(path, sheet):
             formulas += [(len(rows), i) for i, cell in enumerate(row) if cell.data_type == "f"]
-            rows.append([*map(_format_cell, row)])
+            rows.append([*map(format_cell, row)])
         merged_ranges = _list_merged_ranges(path, sheet)
-    results = []
+    results, is_uncalculated = [], bool(formulas) and _has_uncalculated_formulas(path)
     if formulas:
         with _open_sheet(path, sheet_name, has_formulas=False) as sheet:
             results = [*_iterate_rows(path, sheet)]
     for row_index, index in formulas:
         cell = results[row_index][index]
-        if cell.value is None and cell.data_type == "n":
+        is_placeholder = is_uncalculated and cell.value in (0, time(), timedelta())
+        if is_placeholder or (cell.value is None and cell.data_type == "n"):
             raise InputError(
                 f"{path}:{row_index + 1}: the formula in {cell.coordinate} has no saved result; "
                 "open the workbook in a spreadsheet program, and save it"
             )
-        rows[row_index][index] = _format_cell(cell)
+        rows[row_index][index] = format_cell(cell, is_typed=False)
     if merged_ranges:
         _fill_merged_ranges(path, rows, merged_ranges)
     return rows
