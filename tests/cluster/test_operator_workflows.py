@@ -22,11 +22,6 @@ EARLIER_RUN_PATH = Path(__file__).parent / "data" / "random-outages-0.4.0.tar.xz
 SEND_ARGUMENTS = ("send", "run", "--from", "rover", "--to", "earth", "image")
 
 
-def mark_open_bug(name):
-    reason = f"journal/bugs/open-{name}.md"
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.fixture
 def paused_launcher(testbed):
     """The launcher of a paused run in `run`, whose only contact is a day ahead."""
@@ -40,7 +35,6 @@ def paused_launcher(testbed):
     return launcher
 
 
-@mark_open_bug("move-across-file-systems")
 def test_copy_and_deletion_of_a_live_run_loses_no_bundle_silently(testbed, paused_launcher):
     """Across file systems, `mv` copies the directory and then deletes it."""
     testbed.expected_exception = "FileNotFoundError|StoreError"
@@ -74,7 +68,6 @@ def test_backlog_of_a_stopped_run_has_the_submissions_of_its_last_pause(testbed)
     assert len(pl.read_csv(testbed.directory / "backlog.csv")) == 1
 
 
-@mark_open_bug("upgraded-run-redraws-outages")
 def test_scenario_of_an_earlier_release_run_has_its_outages(tmp_path):
     extract_archive(EARLIER_RUN_PATH, tmp_path)
     expected = load_run_config(tmp_path / "run" / "input").actual
@@ -82,7 +75,6 @@ def test_scenario_of_an_earlier_release_run_has_its_outages(tmp_path):
     assert actual.start.tolist() == expected.start.tolist()
 
 
-@mark_open_bug("option-drops-backlog")
 def test_change_at_the_start_keeps_the_backlog():
     contact = {"start (s)": 600, "end (s)": 900, "rate (kbit/s)": 2000, "delay (s)": 1}
     product = {"destination": "earth", "size (B)": 1000, "flow": "images"}
