@@ -47,14 +47,15 @@ def test_download_from_a_silent_host_continues_after_the_failover(testbed):
         try:
             find_local_hosts(daemon.directory)[0].kill_processes()
             connection = receiver._connection._connection
+            stream.settimeout(connection._stream.gettimeout())
             connection.close()
             connection._stream, connection._session = stream, None
-            stream.settimeout(1)
             silent_stream.sendall(HEADER.pack(1000) + b"the first bytes of a reply")
             download = executor.submit(receiver.receive)
             cluster.submit_bundle("after the failover")
             assert download.result(timeout=10).payload == b"payload"
         finally:
+            silent_stream.close()
             daemon.cut_power()
 
 
@@ -63,9 +64,9 @@ def test_bundle_does_not_expire_while_the_daemon_cannot_relay_its_receiver(testb
     cluster.start_run("a")
     daemon, lifetime = cluster.daemons["a"], MAX_IDLE_CHECKS + 2
     with Client(cluster.run_directory) as client, client.open_receiver("rover") as receiver:
-        client.submit("rover", "rover", b"payload", lifetime=lifetime)
-        receiver.acknowledge(0)
         receiver._connection._connection.shutdown()
+        client.submit("rover", "rover", b"payload", lifetime=lifetime)
+        time.sleep(0.2)  # the daemon relays the disconnection
         daemon.command.process.send_signal(signal.SIGSTOP)
         try:
             time.sleep(lifetime + 1)
