@@ -9,6 +9,7 @@
 - **Same mistake,** found by the differential test:
   - An incomplete schedule in order of due time left out more submissions than one by expiry (seed 348). It is now searched again without deadlines.
   - A deadline replaced a block's expiry, and so withheld the copy that protects a lossy link's last pass (seed 456: 6 of 8 products instead of 8).
+  - A first version kept the deadlines of an endangered flow's earlier bundles, which cost it 10 of 49 products (seed 10900).
   - Without quotas, a deadline diverted normal bundles to a relay whose own bulk needed the pass (seed 11916). Bulk now counts if a flow has several paths.
 - **Failed attempts and cost:** More submissions are late on nearly full plans: [delivery before deadlines](../delivery-before-deadlines.md#deadlines).
 - **Test:** `tests/protocol/test_delivery_precedence.py`, and `test_deadlines_lose_no_bytes` in `tests/verification/test_differential.py`.

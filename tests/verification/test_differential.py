@@ -19,7 +19,9 @@ def test_default_loses_no_bytes_of_a_random_plan(seed):
 
 
 @pytest.mark.parametrize(
-    "seed", [348, 456, 11916], ids=["partial reservations", "last copies", "lower priority"]
+    "seed",
+    [348, 456, 10900, 11916],
+    ids=["partial reservations", "last copies", "own flow", "lower priority"],
 )
 def test_deadlines_lose_no_bytes(seed):
     assert compare_seed(seed).list_problems() == []

@@ -286,17 +286,19 @@ def find_endangered_expiries(
     if not forwarding.endangered:
         return {}
     periods = _summarize_periods(forwarding)
+    endangered_streams = {sample.stream for sample in forwarding.endangered}
     table = np.repeat([[NEVER], [0]], len(plan.flows), axis=1)
     for stream in streams & samples.keys():
         for sample in samples[stream][:: len(samples[stream]) // _ALTERNATIVE_SAMPLE_COUNT + 1]:
             forwarding.add_alternative_hops(sample)
         flow, hops = plan.flows[stream], forwarding.flow_hops[stream]
-        # On a single path, a bundle precedes those that expire later in any case.
         has_one_path = len(dict(hops)) == len(hops)
+        # On a single path, it precedes the bundles of other flows that expire later in any case.
+        keeps_order = has_one_path and stream not in endangered_streams
         is_isolated = has_one_path or has_quotas or flow.priority == EXPEDITED
         for key in product([flow.priority] if is_isolated else {BULK, flow.priority}, hops):
             period = periods[key]
-            first = period.first_expiry if has_one_path else period.first_creation
+            first = period.first_expiry if keeps_order else period.first_creation
             table[0, stream] = min(table[0, stream], first)
             table[1, stream] = max(table[1, stream], period.last_expiry)
     return {ENDANGERED_EXPIRIES_TABLE: table} if table[1].any() else {}
