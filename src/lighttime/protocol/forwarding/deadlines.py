@@ -30,7 +30,7 @@ class DeadlineTable:
         range could pass bundles that would then expire.
         """
         holding = bundle_range.holding
-        if not self.has_stream(holding.stream) or self._endangers_others(bundle_range):
+        if not self._has_active_deadline(bundle_range):
             return 0
         deadline = self.get_deadline(holding.stream, bundle_range.get_sequence())
         lead_time = holding.first_expiry - holding.header.origin - deadline
@@ -38,14 +38,14 @@ class DeadlineTable:
             return 0
         return lead_time if bundle_range.get_last_expiry() - lead_time >= now else 0
 
-    def _endangers_others(self, bundle_range: BundleRange) -> bool:
+    def _has_active_deadline(self, bundle_range: BundleRange) -> bool:
         expiries, holding = self._endangered_expiries, bundle_range.holding
-        if expiries is None:
-            return False
+        if expiries is None or not self.has_stream(holding.stream):
+            return self.has_stream(holding.stream)
         first_expiry: int = expiries.item(0, holding.stream)
         last_expiry: int = expiries.item(1, holding.stream)
         created = get_creation_time(holding.header, bundle_range.first)
-        return first_expiry < bundle_range.get_last_expiry() and created < last_expiry
+        return bundle_range.get_last_expiry() <= first_expiry or last_expiry <= created
 
     def split_range(self, bundle_range: BundleRange) -> list[BundleRange]:
         """Return the parts of `bundle_range` that can meet or miss a deadline separately.
@@ -55,7 +55,11 @@ class DeadlineTable:
         holding, first = bundle_range.holding, bundle_range.first
         count = bundle_range.count_submissions()
         parts = [bundle_range]
-        if count > 1 and self.has_stream(holding.stream) and (holding.is_fragment or holding.table):
+        if (
+            count > 1
+            and (holding.is_fragment or holding.table)
+            and self._has_active_deadline(bundle_range)
+        ):
             deadline = self.get_deadline(holding.stream, first)
             for sequence in range(first + 1, first + count):
                 previous, deadline = deadline, self.get_deadline(holding.stream, sequence)
