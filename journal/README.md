@@ -31,6 +31,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [custody-bound](custody-bound.md) | The custody bound, and a limit that is no margin |
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |
 | [deadlines](deadlines.md) | Acting on deadlines |
+| [delivery-before-deadlines](delivery-before-deadlines.md) | Optimizations that may cost no byte |
 | [dispatch](dispatch.md) | Dispatch of nodes to cores |
 | [epoch-record](epoch-record.md) | One epoch record, agreed by a majority |
 | [event-cost](event-cost.md) | The cost of an event |
