@@ -26,7 +26,7 @@ A node cannot bound what postponing a bundle costs: it knows neither later submi
 **Wrong guesses.** That a flow uses only the hops of its samples: sources also take safer timely routes. That a bundle which expires before every endangered one is harmless:
 it is only on a single path, and only if its own flow fits. That a suspended deadline has no effect: ranges were still split by submission, which changed three traced plans.
 
-**Cost.** The weeks have 319 late products instead of 237, measured before the last three refinements. Three nearly full ones without lifetimes account for 64 of the difference.
+**Cost.** The weeks have 328 late products instead of 237, and two deliver a point less. Three nearly full ones without lifetimes account for about 64 of the difference.
 On an overloaded plan, deadlines no longer act within the overloaded priority. Only plans with deadlines take the samples: 0.15 CPU s on Halcyon, 1 s on `stress`, 2.7 s on
 two days of `imaging`, and 10 s on 100 days of `campaign`, in proportion to the windows that carry data.
 
@@ -45,7 +45,7 @@ two days of `imaging`, and 10 s on 100 days of `campaign`, in proportion to the 
 
 ## Derived sizes
 
-A limit of 16 s per bundle halved the bundles of `imaging`, and six hours of it took 15.4 CPU s instead of 10.2. With a minute, its sizes are those of 0.5.0.
+A limit of 16 s per bundle halved the bundles of `imaging`, and six hours of it took 15.4 CPU s instead of 10.2. With a minute, its sizes are those of 0.5.0, and one run took 10.9 s.
 
 ## Other rules
 
@@ -65,7 +65,7 @@ A limit of 16 s per bundle halved the bundles of `imaging`, and six hours of it 
 | Without outages | 97.7% (87.3) | 97.7% (88.6) |
 | With outages | 94.0% (82.6) | 94.0% (82.6) |
 
-Differential seeds 10,000 to 11,999, of which 661 deliver every byte. These and the contended figures precede the last refinements of the suspension, and the minute per bundle.
+Differential seeds 10,000 to 11,999, of which 661 deliver every byte. These figures precede the last refinements of the suspension, and the minute per bundle.
 
 | Against | The default is over 1% better | Over 1% worse | Of those, the other delivers all |
 |---|---|---|---|
@@ -76,4 +76,4 @@ Differential seeds 10,000 to 11,999, of which 661 deliver every byte. These and 
 | 0.4.0 | 519 | 87 | 5 |
 
 The first column omits the plans of which the default delivers 99%, as those were not compared. **121 plans lost to some configuration, so the goal of none is missed.**
-[Their traces](bugs/open-heuristics-lose-some-plans.md) name what remains.
+Only those were replayed after the refinements, and 112 remain. [Their traces](bugs/open-heuristics-lose-some-plans.md) name what remains.

@@ -7,8 +7,10 @@ from verification.differential.comparison import (
     Comparison,
     Configuration,
     compare_seed,
+    replay_plan,
     trace_loss,
 )
+from verification.differential.plans import RandomPlan
 
 OPEN_BUG = pytest.mark.xfail(strict=True, reason="journal/bugs/open-heuristics-lose-some-plans.md")
 
@@ -25,6 +27,11 @@ def test_default_loses_no_bytes_of_a_random_plan(seed):
 )
 def test_deadlines_lose_no_bytes(seed):
     assert compare_seed(seed).list_problems() == []
+
+
+@pytest.mark.parametrize("planner", ["none", pytest.param("auto", marks=OPEN_BUG)])
+def test_planner_delivers_what_late_binding_delivers(planner):
+    assert replay_plan(RandomPlan(11096), Configuration(planner=planner)).is_fully_delivered
 
 
 def test_loss_that_no_variant_repeats_is_traced_to_chance():
