@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from lighttime.plan.model import ContactTable, FloatArray, IntArray
 from lighttime.scenario.intervals import clip_to_windows, select_rows
 from lighttime.scenario.model import ErrorModel, Scenario
-from lighttime.tuner.calibration.drained_passes import find_drained_passes
 from lighttime.tuner.calibration.log import PassLog
 from lighttime.tuner.calibration.row_times import (
     align_shifted_rows,
@@ -20,7 +19,6 @@ from lighttime.tuner.calibration.row_times import (
 )
 from lighttime.tuner.learning.estimators import get_t_quantile
 from lighttime.tuner.learning.planned_passes import (
-    CUT_SHORT,
     INTACT,
     INTERRUPTED,
     LOST,
@@ -61,7 +59,6 @@ class PassComparison:
     rate_ratios: dict[int, FloatArray]
     rate_weights: dict[int, FloatArray]  # the predicted volume of each of those
     blind_spots: dict[int, BlindSpot]  # by link
-    is_drained: Mask  # its sender ran out of data
     is_contradictory: Mask  # it counts as lost, by a failed row that has its whole volume
 
 
@@ -108,7 +105,7 @@ def compare_passes(scenario: Scenario, log: PassLog, skip_unlisted: bool) -> Pas
     planned = PlannedPasses(plan, log.resolution)
     passes, is_permanent = planned.passes, planned.is_permanent
     start, end = find_logged_periods(planned, log.rows)
-    rows = align_shifted_rows(planned, log)
+    rows = align_shifted_rows(plan, planned, log)
     is_listed = start < end
     is_compared = is_listed.copy()
     if not skip_unlisted and len(indexes := np.flatnonzero(is_listed & ~is_permanent)):
@@ -139,9 +136,6 @@ def compare_passes(scenario: Scenario, log: PassLog, skip_unlisted: bool) -> Pas
     is_whole = kinds == INTACT
     lost_times[is_whole], covered_sizes[is_whole] = 0, planned.volumes[is_whole]
     is_scripted = find_scripted_rows(scenario, passes) & ~is_permanent
-    is_drained = find_drained_passes(plan, passes, actual_sizes, is_compared & ~is_permanent)
-    is_compared &= ~(is_drained & (kinds == LOST))  # there was nothing to send
-    kinds[is_drained & (kinds == CUT_SHORT)] = INTACT
     is_measured = is_compared & ~is_scripted & ~is_permanent & (kinds != LOST)
     is_permanent_row = np.bincount(row_indexes, is_permanent[pass_indexes], len(rows.start)) > 0
     is_permanent_row &= (row_ratios > 0) & ~find_scripted_rows(scenario, rows)
@@ -150,11 +144,6 @@ def compare_passes(scenario: Scenario, log: PassLog, skip_unlisted: bool) -> Pas
         first, last = passes.offsets[link : link + 2]
         indexes = first + np.flatnonzero(is_measured[first:last])
         ratios = actual_sizes[indexes] / covered_sizes[indexes]
-        # A lower bound says something only if it exceeds what the full passes show.
-        full_ratios = ratios[~is_drained[indexes]]
-        min_bound = np.median(full_ratios) if len(full_ratios) else np.inf
-        is_kept = ~is_drained[indexes] | (ratios >= min_bound)
-        indexes, ratios = indexes[is_kept], ratios[is_kept]
         if len(indexes):
             is_inlier = ratios >= (min_ratio := _find_min_ratio(ratios, scenario.error_model))
             outliers, shares = (
@@ -183,5 +172,5 @@ def compare_passes(scenario: Scenario, log: PassLog, skip_unlisted: bool) -> Pas
         *(planned, received, is_compared, is_listed, is_scripted, start, end),
         np.where(is_permanent, period_sizes, planned.volumes),
         *(actual_sizes, kinds, lost_times / planned.tracked_times, rate_ratios, rate_weights),
-        *(blind_spots, is_drained, is_contradictory),
+        *(blind_spots, is_contradictory),
     )

@@ -100,25 +100,14 @@ def _list_warnings(scenario: Scenario, log: PassLog, comparison: PassComparison)
         warnings.append(
             f"the estimates omit the passes that a scripted fault or crash overlaps ({count:,})"
         )
-    for mask, text in (
-        (
-            comparison.is_contradictory,
-            "failed by their status, but have their whole volume. They count as lost; if that "
-            "data arrived, change the status",
-        ),
-        (
-            comparison.is_drained,
-            "ran out of data, by the scenario's flows. They lower no rate factor, and a link "
-            "without other passes keeps the scenario's rate",
-        ),
-    ):
-        if len(indexes := np.flatnonzero(mask)):
-            index = indexes[passes.start[indexes].argmin()]
-            warnings.append(
-                f"{log.path}: {len(indexes):,} of the passes, first "
-                f"{plan.format_link(passes.link[index])} at "
-                f"{describe_plan_time(plan, passes.start.item(index))}, {text}"
-            )
+    if len(indexes := np.flatnonzero(comparison.is_contradictory)):
+        index = indexes[passes.start[indexes].argmin()]
+        warnings.append(
+            f"{log.path}: {len(indexes):,} of the passes, first "
+            f"{plan.format_link(passes.link[index])} at "
+            f"{describe_plan_time(plan, passes.start.item(index))}, failed by their status, but "
+            "have their whole volume. They count as lost; if that data arrived, change the status"
+        )
     if scenario.actual:
         warnings.append(
             "the calibrated scenarios omit `actual_contacts`, so that runs draw from the model"

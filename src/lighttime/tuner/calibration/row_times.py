@@ -1,15 +1,21 @@
 """The logged time outside the planned passes: a margin, a shift, or what the plan omits."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lighttime.plan.constants import NEVER
-from lighttime.plan.model import ContactTable, FloatArray, IntArray
+from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
 from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.calibration.log import PassLog
-from lighttime.tuner.learning.planned_passes import PlannedPasses
+from lighttime.tuner.learning.planned_passes import (
+    MIN_DAMAGE_FRACTION,
+    PlannedPasses,
+    compute_volumes,
+)
 
 
 def _find_bounds(
@@ -35,18 +41,45 @@ def find_logged_periods(planned: PlannedPasses, rows: ContactTable) -> tuple[Int
     return _find_bounds(indexes, rows.start[row_indexes], rows.end[row_indexes], count)
 
 
-def _compute_medians(links: IntArray, values: FloatArray, default: float, count: int) -> FloatArray:
-    """Return the median of the `values` of each of `count` links. `links` is sorted."""
-    medians, offsets = np.full(count, default), links.searchsorted(np.arange(count + 1))
+def _reduce_by_link(
+    function: Callable[[FloatArray], float | np.floating],
+    links: IntArray,
+    values: FloatArray,
+    default: float,
+    count: int,
+) -> FloatArray:
+    """Return `function` of the `values` of each of `count` links. `links` is sorted."""
+    results, offsets = np.full(count, default), links.searchsorted(np.arange(count + 1))
     for link in np.unique(links).tolist():
-        medians[link] = np.median(values[offsets[link] : offsets[link + 1]])
-    return medians
+        results[link] = function(values[offsets[link] : offsets[link + 1]])
+    return results
 
 
-def align_shifted_rows(planned: PlannedPasses, log: PassLog) -> ContactTable:
+def _compute_upper_fence(values: FloatArray) -> float:
+    """Return Tukey's limit for high outliers."""
+    low, high = np.quantile(values, [0.25, 0.75])
+    return float(high + 1.5 * (high - low))
+
+
+def _find_excess_volumes(
+    plan: Plan, log: PassLog, row_indexes: IntArray, is_whole: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return which `row_indexes` carry more per planned time than the link's `is_whole` ones."""
+    rows = log.rows
+    parts, indexes = clip_to_windows(plan.contacts, rows.offsets, rows.start, rows.end)
+    predictions = np.bincount(indexes, compute_volumes(parts), len(rows.start))[row_indexes]
+    ratios, links = log.volumes[row_indexes] / predictions.clip(1), rows.link[row_indexes]
+    fences = _reduce_by_link(
+        _compute_upper_fence, links[is_whole], ratios[is_whole], np.inf, len(rows.offsets)
+    )
+    return np.asarray(ratios > (1 + MIN_DAMAGE_FRACTION) * fences[links])
+
+
+def align_shifted_rows(plan: Plan, planned: PlannedPasses, log: PassLog) -> ContactTable:
     """Return the rows of `log`, with the time that a pass was flown late or early moved into it.
 
-    That is the time that it lacks at one end, and has beyond the link's usual margin at the other.
+    That is the time that it lacks at one end, and has beyond the link's median margin at the other.
+    Margins vary, so that time must exceed all of them, or the volume must show that it had data.
     """
     rows, passes = log.rows, planned.passes
     row_indexes, indexes = _pair_rows(planned, rows)
@@ -58,16 +91,21 @@ def align_shifted_rows(planned: PlannedPasses, log: PassLog) -> ContactTable:
         item[indexes] for item in _find_bounds(indexes, row_start, row_end, len(passes.start))
     )
     links = passes.link[indexes]
+    start_gaps, end_gaps = start - planned.usable_start[indexes], planned.usable_end[indexes] - end
+    has_excess = _find_excess_volumes(plan, log, row_indexes, (start_gaps <= 0) & (end_gaps <= 0))
 
     def compute_shifts(gaps: IntArray, overhangs: IntArray) -> IntArray:
         is_usual = gaps <= 0
-        margins = _compute_medians(
-            links[is_usual], overhangs[is_usual].clip(0).astype(np.float64), 0.0, len(rows.offsets)
+        margins = overhangs[is_usual].clip(0).astype(np.float64)
+        medians, maxima = (
+            _reduce_by_link(function, links[is_usual], margins, 0.0, len(rows.offsets))[links]
+            for function in (np.median, np.max)
         )
-        return np.asarray(np.minimum(gaps, overhangs - margins[links].astype(np.int64)).clip(0))
+        shifts = np.minimum(gaps, overhangs - medians.astype(np.int64)).clip(0)
+        return np.asarray(shifts * (has_excess | (overhangs > maxima)))
 
-    delays = compute_shifts(start - planned.usable_start[indexes], end - passes.end[indexes])
-    advances = compute_shifts(planned.usable_end[indexes] - end, passes.start[indexes] - start)
+    delays = compute_shifts(start_gaps, end - passes.end[indexes])
+    advances = compute_shifts(end_gaps, passes.start[indexes] - start)
     new_start, new_end = rows.start.copy(), rows.end.copy()
     new_start[row_indexes] -= delays * (row_start == start)
     new_end[row_indexes] += advances * (row_end == end)
@@ -94,7 +132,9 @@ def remove_omitted_volumes(
     outside = (-log.start).clip(0) + (log.end - scenario.plan.end).clip(0)
     min_shares = inside / (inside + outside)
     is_usual = (outside == 0) & (ratios > 0)
-    references = _compute_medians(rows.link[is_usual], ratios[is_usual], np.nan, len(rows.offsets))
+    references = _reduce_by_link(
+        np.median, rows.link[is_usual], ratios[is_usual], np.nan, len(rows.offsets)
+    )
     references = references[rows.link]
     is_proportional = np.bincount(row_indexes, planned.is_permanent[indexes], count) > 0
     is_proportional |= np.isnan(references) & (log.start < 0) & bool(scenario.start)
