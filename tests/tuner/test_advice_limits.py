@@ -1,4 +1,4 @@
-"""Open bugs in what `passes`, `whatif` and `tune --duration` state."""
+"""Open bugs in what `passes`, `whatif`, `report` and `tune --duration` state."""
 
 import csv
 import json
@@ -9,7 +9,7 @@ import lighttime
 from lighttime.plan.constants import HOUR
 from lighttime.plan.settings_file import load_settings
 from lighttime.replay.runner import InlineExecutor
-from tests.support.commands import run_main
+from tests.support.commands import capture_command, run_main
 
 PRODUCT_HEADER = "time,source,destination,size,deadline,lifetime,flow,name,priority"
 
@@ -98,3 +98,16 @@ def test_option_restores_products_that_a_scripted_change_drops(tmp_path):
     lighttime.compare_options(path, options, tmp_path / "output", parameters)
     summary = json.loads((tmp_path / "output" / "whatif.json").read_text())
     assert summary["product_count"] == 2 or summary["warnings"]
+
+
+@expect_failure("an edit of [branch] has no --set options")
+def test_report_prints_no_empty_settings(tmp_path, capsys):
+    products = [f"{time},orbiter,dss14,1 MB,,,science,,normal" for time in range(7200, 9700, 450)]
+    timers = 'timers.policy = "fixed", timers.round_trip = "1 min"'
+    tables = f'[branch]\nat = "1 h"\nsettings = {{ {timers} }}'
+    path = write_scenario(tmp_path / "input", (), products, tables=tables)
+    with open(path / "contacts.csv", "a") as file:
+        file.write("\norbiter,dss14,7200,10000,20,600\ndss14,orbiter,7200,10000,20,600")
+    run_main("run", path, "--in-process", "--payload", "virtual", "--out", tmp_path / "run")
+    _, output = capture_command(capsys, "report", tmp_path / "run", "--budget", "10min")
+    assert "Its settings:" not in [line.strip() for line in output.splitlines()]
