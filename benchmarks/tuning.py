@@ -21,7 +21,6 @@ from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import Crash
-from lighttime.tuner.remedies.contingencies import list_link_pair
 
 POOR_ASSIGNMENTS = [
     ["routing.algorithm=cgr"],
@@ -64,7 +63,9 @@ def draw_stresses(scenario: Scenario, generator: random.Random) -> dict[str, Cha
     """Return a higher load, and silent losses of a random pass and of a random node for a time."""
     plan = scenario.plan
     row = generator.randrange(len(plan.contacts.start))
-    lost_pass = list_link_pair(plan, plan.contacts.link.item(row)), plan.contacts.start.item(row)
+    link = plan.contacts.link.item(row)
+    ends = plan.link_source.item(link), plan.link_destination.item(link)
+    lost_pass = ends, plan.contacts.start.item(row)
     time, downtime = generator.randrange(plan.end // 3), plan.end // generator.randint(4, 24)
     crash = Crash(generator.randrange(len(plan.nodes)), time, downtime)
     return {

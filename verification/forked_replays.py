@@ -81,7 +81,9 @@ def draw_option(random, base, time, kinds):
 def draw_single_losses(random, plan):
     passes = find_passes(plan.get_scheduled_plan().contacts)
     row = random.randrange(len(passes.start))
-    lost_pass = (passes.link.item(row),), passes.start.item(row)
+    link = passes.link.item(row)
+    ends = plan.link_source.item(link), plan.link_destination.item(link)
+    lost_pass = ends, passes.start.item(row)
     times = (random.randrange(1, limit) for limit in (plan.end // 4, 1000 * SECOND))
     crash = Crash(random.randrange(len(plan.nodes)), *times)
     return [Change("", lost_pass=lost_pass), Change("", crash=crash)]

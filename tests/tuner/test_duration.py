@@ -1,5 +1,6 @@
 """`tune --duration` names its scope, and respects the deadlines of the rows that it omits."""
 
+import csv
 import json
 
 import pytest
@@ -16,12 +17,17 @@ from tests.support.station_plans import make_product, make_rows
 from tests.support.tuning import create_runner
 
 
-def build_scenario():
+def build_scenario(lifetimes=(), first_deadline="4 h"):
     contacts = [
         row for hour in (1, 2, 3, 30) for row in make_rows("orbiter", "moc", hour, hour + 0.1)
     ]
-    products = [make_product("first", 0, "1 kB", "4 h"), make_product("last", 8, "1 kB", "100 h")]
+    products = [
+        make_product("first", 0, "1 kB", first_deadline),
+        make_product("last", 8, "1 kB", "100 h"),
+    ]
     rows = [row | {"flow": "images"} for row in products]
+    for row, lifetime in zip(rows, lifetimes, strict=False):
+        row["lifetime"] = lifetime
     return lighttime.build_scenario(contacts, submissions=rows, end="200 h")
 
 
@@ -43,3 +49,18 @@ def test_search_does_not_expire_a_later_row_before_its_deadline():
         Change("", (f"flows.images.lifetime={hours} h",), DEADLINE_GROUP) for hours in (4, 100)
     ]
     assert search._filter_changes(changes) == changes[1:]
+
+
+@pytest.mark.parametrize("target", ["ion", "hdtn"])
+def test_export_has_the_lifetimes_of_later_rows(tune, tmp_path, target):
+    tune(build_scenario(("5 h", "101 h")), duration="1h", is_plan_only=True, target=target)
+    (row,) = csv.DictReader((tmp_path / target / "flows.csv").read_text().splitlines())
+    assert int(row["lifetime_s"]) == 101 * 3600
+    if target == "ion":
+        assert (tmp_path / target / row["lifetimes_file"]).read_text() == "18000\n363600\n"
+    assert "of the first 1h" in (tmp_path / target / "duration.txt").read_text()
+
+
+def test_relaxed_lifetime_is_not_below_that_of_a_later_row(tune, tmp_path):
+    tune(build_scenario(("30 min", "101 h"), first_deadline=None), duration="1h")
+    assert load_settings(tmp_path / "relaxed.toml").flows["images"].lifetime >= 101 * HOUR

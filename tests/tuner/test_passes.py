@@ -14,6 +14,7 @@ from lighttime.replay.runner import InlineExecutor
 from lighttime.scenario.intervals import select_rows
 from lighttime.tuner.passes.text import list_conclusions
 from tests.support.commands import capture_command
+from tests.support.station_plans import make_product, make_rows
 from tests.support.whatif import build_rover_scenario, make_pass
 
 OWN_SEED = 4
@@ -138,6 +139,31 @@ def test_spare_pass_is_kept_for_a_loss_that_no_sample_has(tmp_path, model):
     changed = lighttime.apply_changes(scenario, add_contacts=added)
     result = plan_inline(dataclasses.replace(changed, branch=None), tmp_path, at="90 min")
     assert result.release and all(start >= "05:00" for _, start, _ in list_periods(result.release))
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {"error_model": {"lost": 0.005}, "files": {"time_reference": ["dss14"]}},
+        {"error_model": {"lost": 0.01}, "seed": 166},  # it loses the pass at 6 h
+    ],
+    ids=["directions-differ-by-a-light-time", "own-sample-loses-the-spare"],
+)
+@pytest.mark.parametrize("at", [None, "10 min"])
+def test_only_spare_of_a_product_is_kept(tmp_path, keys, at):
+    """If the pass at 2 h is lost, only that at 6 h delivers the image on time."""
+    hours = 2, 6, 12, 18
+    rows = [
+        row for hour in hours for row in make_rows("dss14", "orbiter", hour, hour + 2, "2 Mbit/s")
+    ]
+    uplink = {"source": "dss14", "destination": "orbiter"}
+    products = [
+        make_product("image", 0.25, "20 MB", "9 h", destination="dss14") | {"priority": "bulk"},
+        make_product("load", 0.25, "1 MB", "23 h", **uplink) | {"priority": "expedited"},
+        make_product("command", 9, "10 kB", "14 h", **uplink) | {"priority": "expedited"},
+    ]
+    scenario = lighttime.build_scenario(rows, submissions=products, end="24 h", **keys)
+    assert not plan_inline(scenario, tmp_path, at=at).release
 
 
 def test_request_grows_for_misses_of_other_samples(tmp_path):

@@ -12,6 +12,7 @@ from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.scenario.branch_samples import (
     list_seed_branches,
+    remove_future_damage,
     sample_contacts,
     tabulate_link_values,
 )
@@ -39,6 +40,7 @@ class Sample(msgspec.Struct, frozen=True):
     run_index: int | None = None  # repeat this measured run's outages instead of drawing any
     stress: Change | None = None  # a single loss, or more traffic
     is_corrected: bool = False  # a recorded sample has the measured values too, as all others do
+    is_intact: bool = False  # no random outage or crash begins after the branch
 
 
 def list_link_names(plan: Plan) -> list[str]:
@@ -164,9 +166,10 @@ class SampleModel:
         scenario = self.scenario
         if sample.stress:  # first, because this restores the actual contacts of a branch
             scenario = change_scenario(scenario, sample.stress)
-        if (actual := self._sample_contacts(sample)) is None:
-            return replace(scenario, seed=sample.seed)
-        return replace(scenario, actual=actual, is_sampled=True, seed=sample.seed)
+        scenario = replace(scenario, seed=sample.seed)
+        if (actual := self._sample_contacts(sample)) is not None:
+            scenario = replace(scenario, actual=actual, is_sampled=True)
+        return remove_future_damage(scenario) if sample.is_intact else scenario
 
     def resolve_scenario(
         self,

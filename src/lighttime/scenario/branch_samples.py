@@ -10,10 +10,12 @@ from functools import cache, partial, reduce
 from typing import Final
 
 import numpy as np
+from msgspec import structs
 
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.scenario.branches import get_base_scenario, get_past_scenario
 from lighttime.scenario.change_types import Branch
+from lighttime.scenario.conditions import DAMAGE_KINDS
 from lighttime.scenario.contact_list import compute_link_keys
 from lighttime.scenario.damage import (
     draw_damage,
@@ -212,6 +214,31 @@ def _splice_future(
     past_seed = None if scenario.actual else branch.past_seed
     future = draw(times, Past(branch.time, past_seed, base.plan.get_scheduled_plan().contacts))
     return splice_contacts(past, future, times)
+
+
+def remove_future_damage(scenario: Scenario) -> Scenario:
+    """Return `scenario` with no random outage or crash that begins after its branch."""
+    branch = scenario.branch
+    assert branch
+    model, no_damage = scenario.error_model, dict.fromkeys(DAMAGE_KINDS, 0.0)
+    rules = [structs.replace(rule, **no_damage) for rule in model.links]
+    intact_model = structs.replace(model, **no_damage, links=rules, outages=[], crashes={})
+    intact = replace(scenario, error_model=intact_model)
+
+    def draw_future(times: IntArray, past: Past | None) -> ContactTable:
+        table = _draw_contacts(intact, scenario.seed, times, past)
+        values = tabulate_link_values(scenario, None)
+        return apply_link_values(table, scenario.plan, values, intact_model)
+
+    contacts = sample_contacts(scenario, scenario.seed)
+    crashes = sample_branch_crashes(scenario, scenario.seed)
+    return replace(
+        scenario,
+        actual=_splice_future(scenario, branch, contacts, draw_future),
+        is_sampled=True,
+        error_model=structs.replace(model, crashes={}),
+        crashes=scenario.crashes + [item for item in crashes if item.time < branch.time],
+    )
 
 
 def describe_actual_contacts(scenario: Scenario, time: int) -> list[str]:

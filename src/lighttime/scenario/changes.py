@@ -260,9 +260,10 @@ def _edit_settings(branch: Branch, edits: Iterable[SettingEdit]) -> Change:
 def _add_stresses(scenario: Scenario, change: Change) -> Scenario:
     plan, faults = scenario.plan, []
     if change.lost_pass:
-        links, time = change.lost_pass
+        (node, peer), time = change.lost_pass
+        links = sorted([*plan.find_links(node, peer), *plan.find_links(peer, node)])
         passes = find_passes(plan.get_scheduled_plan().contacts)
-        faults = build_pass_faults(FaultTable("lost", at=time), list(links), plan, passes)
+        faults = build_pass_faults(FaultTable("lost", at=time), links, plan, passes)
 
     def edit_base(base: Scenario) -> Scenario:
         return replace(

@@ -117,9 +117,10 @@ def tune_scenario(
     if not isinstance(settings, Settings):
         settings = load_settings(Path(settings), base=base, plan=scenario.plan)
     stated = scenario = replace(scenario, settings=settings)
+    whole = replace(uncut, plan=resolve_plan(uncut.plan, Settings()), settings=settings)
     patterns, budgets = list(options.fixed_keys), tuple[int, ...]()
     if target_model := TARGET_MODELS.get(options.target):
-        raise_problems(target_model.check_input(stated))
+        raise_problems(target_model.check_input(whole))
         scenario = restrict_scenario(stated, target_model.has_priorities)
         pinned_keys = FixedKeys(scenario.plan, patterns, uncut.plan)
         raise_problems(check_fixed_values(scenario.plan, settings, options.target, pinned_keys))
@@ -168,5 +169,5 @@ def tune_scenario(
             seconds = checks_deadline - time.monotonic()
             check_stated_remedies(result.diagnosis, stated, result.settings, seconds)
         result.wall_time_s = time.monotonic() - start_time
-        write_outputs(directory, stated, options.target, result)
+        write_outputs(directory, stated, options.target, result, whole)
     return result

@@ -48,6 +48,7 @@ REMEDIES_NAME: Final = "remedies"
 REPORT_NAME: Final = "report.txt"
 PAGE_NAME: Final = "report.html"
 RESULT_NAME: Final = "tuning.json"
+SCOPE_NAME: Final = "duration.txt"  # in an export
 _EXPORTERS: Final = {"ion": export_ion, "hdtn": export_hdtn}
 OUTPUT_NAMES: Final = (
     SETTINGS_NAME,
@@ -94,9 +95,28 @@ def _replace_confirmation(directory: Path, scenario: Scenario, result: TuningRes
     shutil.rmtree(directory / PENDING_NAME, ignore_errors=True)  # a run of other settings
 
 
+def _build_export_model(
+    scenario: Scenario, uncut: Scenario, target: Target, result: TuningResult
+) -> ExportModel:
+    """An export is for all traffic of `uncut`, with the priorities of the trials of `scenario`."""
+    settings = load_settings(assignments=result.export_assignments, base=result.settings)
+    replayed, whole = (
+        restrict_scenario(replace(item, settings=settings), TARGET_MODELS[target].has_priorities)
+        for item in (scenario, uncut)
+    )
+    priorities = {flow.name: flow.priority for flow in replayed.plan.flows}
+    plan = resolve_plan(whole.plan, whole.settings)
+    flows = [
+        msgspec.structs.replace(flow, priority=priorities.get(flow.name, flow.priority))
+        for flow in plan.flows
+    ]
+    return ExportModel(uncut.plan, settings, replace(plan, flows=flows))
+
+
 def write_outputs(
-    directory: Path, scenario: Scenario, target: Target, result: TuningResult
+    directory: Path, scenario: Scenario, target: Target, result: TuningResult, uncut: Scenario
 ) -> None:
+    """`uncut` is `scenario` with the traffic after `--duration` too."""
     _replace_confirmation(directory, scenario, result)
     if result.diagnosis:
         _rename_input_remedy(directory, scenario, result.diagnosis)
@@ -107,14 +127,11 @@ def write_outputs(
             "lighttime whatif."
         )
     header = "\n".join([f"Tuned for {scenario.name}.", *list_verdicts(result), *result.notes])
+    scope = describe_scope(result)
     if target in _EXPORTERS:
-        settings = load_settings(assignments=result.export_assignments, base=result.settings)
-        restricted = restrict_scenario(
-            replace(scenario, settings=settings), TARGET_MODELS[target].has_priorities
-        )
-        trial_plan = resolve_plan(restricted.plan, restricted.settings)
-        export = _EXPORTERS[target](ExportModel(scenario.plan, settings, trial_plan))
-        write_files(directory / target, export.files)
+        export = _EXPORTERS[target](_build_export_model(scenario, uncut, target, result))
+        scope_files = {SCOPE_NAME: "\n".join([*scope, ""])} if scope else {}
+        write_files(directory / target, export.files | scope_files)
         result.notes.append(f"The export in {directory / target} loses:")
         result.notes += [f"- {loss}" for loss in export.losses]
         if later_settings := list_later_settings(scenario):
@@ -135,7 +152,6 @@ def write_outputs(
         PAGE_NAME: render_page(build_tuning_page(scenario, result)),
         RESULT_NAME: msgspec.json.encode(result).decode() + "\n",
     }
-    scope = describe_scope(result)
     if result.diagnosis and (relaxed := result.diagnosis.relaxed_settings):
         header = f"{SETTINGS_NAME} with lifetimes LONGER than {scenario.name} requires."
         files[RELAXED_NAME] = format_settings(relaxed, header="\n".join([header, *scope]))

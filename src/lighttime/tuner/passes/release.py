@@ -9,12 +9,12 @@ from lighttime.tuner.passes.inventory import Track
 from lighttime.tuner.passes.trials import (
     COST_TOLERANCE,
     Case,
-    LostPass,
     PassTrials,
     Tracks,
     compute_cost,
     list_prefix_lengths,
 )
+from lighttime.tuner.remedies.contingencies import list_lost_passes
 
 GROUP_COUNT: Final = 16  # the prefixes that one step tests
 MAX_GROUP_TRIAL_COUNT: Final = 64  # that a selection starts; its last step may exceed it
@@ -104,24 +104,21 @@ class ReleaseSearch:
         costly_cases.sort(key=increases.__getitem__, reverse=True)
         return [*dict.fromkeys(case.seed for case in costly_cases)]
 
-    def _list_lost_passes(self, released: Tracks) -> list[LostPass]:
-        """Return the most critical of the remaining passes that the error model can lose."""
-        trials, case = self._trials, Case(self._trials.own_seed, (), released)
+    def _list_single_losses(self, released: Tracks) -> list[Case]:
+        """Return a sample for each of the most critical remaining passes that can be lost.
+
+        They have no other random damage, which could remove the spare pass in any case.
+        """
+        trials, intact = self._trials, Case(self._trials.own_seed, is_intact=True)
         model = trials.inventory.scenario.error_model
         if not (model.lost or any(rule.lost for rule in model.links)):
             return []
+        case = intact._replace(released=released)
         plan, (outcome,) = trials.build_config(case).plan, trials.measure_cases([case])
-        probabilities, passes = tabulate_link_models(plan, model)["lost"], list[LostPass]()
-        for item in outcome.critical_passes:
-            ends = plan.link_source.item(item.link), plan.link_destination.item(item.link)
-            link = "<->".join(plan.nodes[node].name for node in sorted(ends))
-            is_listed = any(
-                other.link == link and other.start < item.end and item.start < other.end
-                for other in passes
-            )
-            if item.start >= trials.inventory.time and probabilities[item.link] and not is_listed:
-                passes.append(LostPass(link, item.start, item.end))
-        return passes[:MAX_LOST_PASS_COUNT]
+        probabilities = tabulate_link_models(plan, model)["lost"]
+        passes = (item for item in outcome.critical_passes if probabilities[item.link])
+        losses = list_lost_passes(plan, passes, trials.inventory.time)
+        return [intact._replace(lost=item) for item in losses[:MAX_LOST_PASS_COUNT]]
 
     def list_costly_losses(self, released: Tracks) -> list[Case]:
         """Return the single losses for which `released` has a spare pass, the worst first.
@@ -129,16 +126,14 @@ class ReleaseSearch:
         Random samples are too few to contain each of them.
         """
         self._trials.label = "Losing each remaining pass"
-        seed = self._trials.own_seed
-        samples = [Case(seed, lost=item) for item in self._list_lost_passes(released)]
-        cases = self._list_cases(released, samples)
+        cases = self._list_cases(released, self._list_single_losses(released))
         outcomes = self._trials.measure_cases(cases)
         cases = [case for case, item in zip(cases, outcomes, strict=True) if compute_cost(item)]
         self._trials.measure_cases([case._replace(released=()) for case in cases])
         increases = {case: self._measure_increase(case, []) for case in cases}
         cases = [case for case in cases if increases[case] > COST_TOLERANCE]
         cases.sort(key=increases.__getitem__, reverse=True)
-        return [*dict.fromkeys(Case(seed, lost=case.lost) for case in cases)]
+        return [*dict.fromkeys(case._replace(requested=(), released=()) for case in cases)]
 
     def _select_unneeded(self, tracks: Sequence[Track], samples: list[Case]) -> Tracks:
         """Return what costs nothing in `samples` or after a single loss. Extends `samples`."""

@@ -17,8 +17,8 @@ from lighttime.replay.samples import Sample
 from lighttime.replay.simulation import TrialResult
 from lighttime.replay.worker import Trial, build_trial_config, list_trials
 from lighttime.scenario.branch_input import list_sample_seeds
+from lighttime.scenario.change_types import Change
 from lighttime.scenario.run_config import RunConfig
-from lighttime.scenario.schema import FaultTable
 from lighttime.tuner.passes.inventory import PassInventory, Track
 
 COST_TOLERANCE: Final = 1e-12  # rounding only
@@ -26,17 +26,12 @@ COST_TOLERANCE: Final = 1e-12  # rounding only
 Tracks = tuple[Track, ...]
 
 
-class LostPass(NamedTuple):
-    link: str  # "A<->B"
-    start: int
-    end: int
-
-
 class Case(NamedTuple):
     seed: int
     requested: Tracks = ()
     released: Tracks = ()
-    lost: LostPass | None = None
+    lost: Change | None = None  # a single lost pass
+    is_intact: bool = False  # see `Sample.is_intact`
 
 
 def compute_cost(outcome: Outcome) -> float:
@@ -87,12 +82,9 @@ class PassTrials:
     def create_trial(self, case: Case) -> Trial:
         """Any sample but the scenario's own may be reported, which needs its deliveries."""
         change = self._build_change(case.requested, case.released)
-        if lost := case.lost:
-            fault = FaultTable("outage", link=lost.link, start=lost.start, end=lost.end)
-            change = structs.replace(change, faults=(fault,))
         return list_trials(
             self.inventory.scenario.settings,
-            [Sample(case.seed, is_recorded=True)],
+            [Sample(case.seed, is_recorded=True, stress=case.lost, is_intact=case.is_intact)],
             (change,),
             records_deliveries=case.seed != self.own_seed,
         )[0]

@@ -63,14 +63,16 @@ def describe_pass(plan: Plan, item: Pass) -> str:
     return f"{names} at {describe_plan_time(plan, item.start)}"
 
 
-def _list_lost_passes(plan: Plan, outcome: Outcome, present: int) -> list[Change]:
+def list_lost_passes(plan: Plan, critical_passes: Iterable[Pass], present: int) -> list[Change]:
+    """Return the loss of each track of `critical_passes` from `present` on, in both directions."""
     passes = find_passes(plan.contacts)
     tracks = find_tracks(plan, passes)
     changes: dict[tuple[int, ...], Change] = {}  # by track
-    for item in (item for item in outcome.critical_passes if item.start >= present):
+    for item in (item for item in critical_passes if item.start >= present):
         is_current = (passes.start <= item.start) & (item.start < passes.end)
         key = tuple(tracks[is_current & (passes.link == item.link)].tolist())
-        lost_pass = list_link_pair(plan, item.link), item.start
+        ends = plan.link_source.item(item.link), plan.link_destination.item(item.link)
+        lost_pass = (min(ends), max(ends)), item.start
         text = f"the pass {describe_pass(plan, item)}"
         changes.setdefault(key, Change(text, group="pass", lost_pass=lost_pass))
     return list(changes.values())
@@ -106,7 +108,7 @@ def _crash_node(plan: Plan, crash: Crash, text: str) -> Change:
 def _list_losses(scenario: Scenario, outcome: Outcome, kinds: Collection[LossKind]) -> list[Change]:
     """Return the future losses of `kinds`, those that `outcome` depends on most first."""
     plan, present = scenario.plan, get_present(scenario)
-    losses = _list_lost_passes(plan, outcome, present) if "pass" in kinds else []
+    losses = list_lost_passes(plan, outcome.critical_passes, present) if "pass" in kinds else []
     stations = find_stations(scenario) if "station" in kinds else set()
     for node in _rank_relays(plan, outcome):
         if "node" in kinds or node in stations:

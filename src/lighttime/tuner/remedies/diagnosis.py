@@ -234,9 +234,10 @@ def diagnose_misses(
         return structs.replace(permitted, is_request=True)
 
     def list_series(outcomes: list[Outcome]) -> list[Series]:
+        uncut_plan = resolve_plan(fixed_keys.uncut_plan, settings)
         limit_series = [
             [*map(convert_to_request, steps)]
-            for steps in list_limit_series(plan, outcomes, proof)
+            for steps in list_limit_series(plan, outcomes, proof, uncut_plan)
             if fixed_keys.filter_changes(steps[-1:]) and not get_present(model.scenario)
         ]
         diagnosed = {item: failures[item] for item in samples}

@@ -1,6 +1,7 @@
 """What a team can request so that its traffic arrives, each kind in increasing sizes."""
 
 import math
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Final
 
@@ -27,6 +28,7 @@ from lighttime.tuner.remedies.reduction import (
     join_parts,
 )
 from lighttime.tuner.search.keys import format_assignments
+from lighttime.tuner.search.limits import find_max_deadline
 
 INCREASES: Final = (0.02, 0.05, 0.1, 0.2, 0.35, 0.5, 0.75, 1, 1.5, 3, 7, 15, 31)
 DEFERRED_SHARES: Final = (0.02, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1)
@@ -87,17 +89,24 @@ def _list_lifetime_steps(plan: Plan, outcomes: list[Outcome]) -> Iterator[Change
         for item in outcome.classes
         if item.delivered_count < item.offered_count
     }
+    names = {
+        flow.class_name
+        for flow, key in zip(plan.flows, list_flow_classes(plan), strict=True)
+        if key in classes and flow.min_lifetime < plan.end
+    }
+    # A setting replaces the lifetime of every row of its class, so the longest one comes last.
+    flows = sorted(plan.flows, key=lambda flow: flow.lifetime)
+    longest = {flow.class_name: flow.lifetime for flow in flows if flow.class_name in names}
     for increase in (*INCREASES[:-1], plan.end):
         lifetimes = {
-            flow.class_name: round_up_lifetime(min(plan.end, flow.lifetime * (1 + increase)))
-            for flow, key in zip(plan.flows, list_flow_classes(plan), strict=True)
-            if key in classes and flow.min_lifetime < plan.end
+            name: round_up_lifetime(min(plan.end, lifetime * (1 + increase)))
+            for name, lifetime in longest.items()
         }
         assignments = format_assignments(plan, "flows", "lifetime", lifetimes)
         yield Change("relax the required lifetime", assignments, LIFETIME_GROUP)
 
 
-def _list_expiry_steps(plan: Plan, outcome: Outcome) -> Iterator[Change]:
+def _list_expiry_steps(plan: Plan, uncut_plan: Plan, outcome: Outcome) -> Iterator[Change]:
     """Shorten the lifetimes at sources that hear no node, because only expiry frees their store."""
     flows = [
         flow
@@ -106,9 +115,20 @@ def _list_expiry_steps(plan: Plan, outcome: Outcome) -> Iterator[Change]:
         and plan.nodes[flow.source.node].storage_bytes < UNLIMITED
         and not plan.get_inbound_links(flow.source.node)
     ]
+    # No replay has the rows after `--duration`, so their deadlines are a lower bound.
+    omitted_counts, deadlines = Counter[str](), defaultdict[str, int](int)
+    for flow in uncut_plan.flows:
+        omitted_counts[flow.class_name] += flow.count_submissions(plan.end)
+        deadlines[flow.class_name] = max(deadlines[flow.class_name], find_max_deadline(flow))
+    for flow in plan.flows:
+        omitted_counts[flow.class_name] -= flow.count_submissions(plan.end)
     for increase in INCREASES:
         lifetimes = {
-            flow.class_name: round_up_lifetime(flow.lifetime / (1 + increase)) for flow in flows
+            flow.class_name: max(
+                round_up_lifetime(flow.lifetime / (1 + increase)),
+                deadlines[flow.class_name] if omitted_counts[flow.class_name] else 0,
+            )
+            for flow in flows
         }
         assignments = format_assignments(plan, "flows", "lifetime", lifetimes)
         yield Change("expire unconfirmed copies sooner", assignments, EXPIRY_GROUP)
@@ -125,14 +145,18 @@ def _list_storage_steps(plan: Plan, nodes: list[int]) -> Iterator[Change]:
 
 
 def list_limit_series(
-    plan: Plan, outcomes: list[Outcome], proof: CapacityBound | None
+    plan: Plan, outcomes: list[Outcome], proof: CapacityBound | None, uncut_plan: Plan | None = None
 ) -> list[Series]:
-    """Return the lifetimes and budgets to try. `plan` has the settings of `outcomes`."""
+    """Return the lifetimes and budgets to try. Both plans have the settings of `outcomes`.
+
+    `uncut_plan` has the traffic that `--duration` has removed from `plan` too.
+    """
+    uncut_plan = uncut_plan or plan
     nodes, _ = find_binding_resources(plan, proof, outcomes[0])
     series = [
-        list(_list_lifetime_steps(plan, outcomes)),
+        list(_list_lifetime_steps(uncut_plan, outcomes)),
         list(_list_storage_steps(plan, nodes)),
-        list(_list_expiry_steps(plan, outcomes[0])),
+        list(_list_expiry_steps(plan, uncut_plan, outcomes[0])),
     ]
     return [steps for steps in series if steps[-1].assignments]
 

@@ -92,7 +92,7 @@ class FixedKeys:
 
     def __init__(self, plan: Plan, patterns: Iterable[str], uncut_plan: Plan | None = None) -> None:
         """`uncut_plan` has the traffic that `--duration` has removed from `plan` too."""
-        self._flows = (uncut_plan or plan).flows
+        self.uncut_plan = uncut_plan or plan
         keys = [key for key, _ in flatten_settings(Settings())]
         for table, struct_type in _TABLES.items():
             names, fields = _list_names(plan, table), struct_type.__struct_fields__
@@ -125,7 +125,7 @@ class FixedKeys:
         is_lifetime = (table, field) == ("flows", "lifetime")
         return [
             flow
-            for flow in self._flows
+            for flow in self.uncut_plan.flows
             if is_lifetime and matches_pattern(pattern, flow.class_name)
         ]
 
