@@ -19,6 +19,7 @@ the order of the ledger. Each block is simulated with and without the waits.
 ## Against ION 4.2.0
 
 `links --export --speed 10`, one run each; 100 kbit/s, 1 s planned. The fades last 300 s in both directions, with 20 kB every 8 s. The model draws its own losses.
+These exports had the timeout of 7 s.
 
 | Condition | Retries | ION delivered | Model |
 |---|---|---|---|
@@ -36,13 +37,10 @@ In the row without loss, ION's source refused two files, because `--plan-only` h
 
 ## Wrong guesses
 
-- The former windows used a timeout of 6 s and omitted the first attempt; the export's is 8 s. They refused the outage of 190 s, which ION survives with
+- The former windows used a timeout of 6 s and omitted the first attempt; the export's was 7 s, and [is now 8 s](bugs/ion-timeout-too-short.md). They refused the outage of 190 s, which ION survives with
   30 retries. Three tests expected that refusal; their outage now lasts 290 s, and that of 190 s must pass.
 - With the measured excess in the margin, a trial's nodes added it again once they had measured it. The last row then passed only 93 of 100 samples.
   `move_margins_to_delays` gives the trial the same timeouts as ION: 100 of 100. Where a node has several next hops, it would also inform the routers, so
   those trials keep the longer timeouts, and can refuse a plan that ION delivers.
-
-## Limit
-
-A trial's node stops sending to a silent neighbor. With a total loss, it therefore counts 5 lost bundles where about 27 are sent into the fade. The verdict
-is the same.
+- Trials kept their pause and avoidance of a silent neighbor, on the assumption that only the count of lost bundles would differ.
+  [The verdict differed too](bugs/ion-trial-avoids-silent-neighbor.md), in both directions.

@@ -70,7 +70,7 @@ def test_ion_span_carries_the_settings_without_custody():
     assignments = ["ltp.block_size=50kB", "hops.relay->b.margin=9s", "ltp.max_retries=1"]
     assignments.append("hops.b->relay.max_sessions=4")
     commands = export_files(export_ion, *assignments)["node2/node2.rc"].splitlines()
-    assert "a span 3 20 8 1400 50000 30 'udplso 127.0.0.1:11115' 17" in commands
+    assert "a span 3 20 8 1400 50000 30 'udplso 127.0.0.1:11115' 18" in commands
     assert {"m ownqtime 3", "m maxseglossrate 0.99", "m span 3 maxretries 3"} <= set(commands)
     assert "m maxrepairrounds 256" in commands
     assert "m screening n" in commands

@@ -5,12 +5,14 @@ import re
 import time
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from lighttime import build_scenario
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import load_settings
+from lighttime.replay import cancellations
 from lighttime.replay.runner import Observer
 from lighttime.replay.simulation import ReplayLimits, measure_replay
 from lighttime.scenario.changes import change_settings
@@ -46,16 +48,93 @@ def derive_ion_settings(scenario):
         # The comments have what ION 4.2.0 lost.
         (make_faulty_scenario(70, 370, count=40, loss=0.4), 0, 1),  # 0
         (make_faulty_scenario(70, 370, count=40, loss=0.75), 10, 26),  # 17
-        (make_faulty_scenario(70, 370, count=40, loss=1.0), 5, 29),
+        (make_faulty_scenario(70, 370, count=40, loss=1.0), 22, 29),
         (make_faulty_scenario(70, 370, count=40, hops=["ea"], loss=1.0), 0, 0),
         (make_faulty_scenario(count=40, delay=80), 0, 0),
         (make_faulty_scenario(count=40, base_loss=0.03, delay=80), 7, 22),
     ],
 )
 def test_trial_loses_the_incomplete_blocks_that_ion_cancels(scenario, min_count, max_count):
+    assert min_count <= measure_ion_trial(scenario).undelivered_count <= max_count
+
+
+def measure_ion_trial(scenario):
     run_config = build_target_config(scenario, derive_ion_settings(scenario), "ion")
-    outcome = measure_replay(run_config, ReplayLimits()).outcome
-    assert min_count <= outcome.undelivered_count <= max_count
+    return measure_replay(run_config, ReplayLimits()).outcome
+
+
+def test_ion_trial_sends_to_a_silent_neighbor():
+    """The message's timeouts would divert the images to b. ION 4.2.0 lost all four."""
+    passes = [("r", "a", 10, 100), ("a", "e", 110, 150), ("r", "b", 160, 220), ("b", "e", 230, 280)]
+    passes += [("r", "a", 380, 420), ("a", "e", 430, 470)]
+    contacts = [row for item in passes for row in make_bidirectional_contacts(*item, 1e5, 1)]
+    flows = [
+        make_flow("r", "e", size=20_000, count=4, start=80, interval=2, lifetime=260),
+        make_flow("r", "a", size=1000, count=1, start=32),
+    ]
+    faults = [make_fault(*hop, 30, 100) for hop in ("ra", "ar")]
+    assert measure_ion_trial(make_scenario(contacts, flows, faults=faults)).undelivered_count == 4
+
+
+def test_ion_trial_delivers_during_an_outage_of_the_return_link():
+    flow = make_flow("a", "e", size=20_000, count=12, start=20, interval=20, lifetime=100)
+    contacts = make_bidirectional_contacts("a", "e", 10, 400, 1e5, 1)
+    scenario = make_scenario(contacts, [flow], faults=[make_fault("e", "a", 30, 330)])
+    assert measure_ion_trial(scenario).undelivered_count == 0
+
+
+def make_directions(contacts, *settings):
+    scenario = make_scenario(contacts, [make_flow("a", "e")], settings=settings)
+    run_config = build_target_config(scenario, derive_ion_settings(scenario), "ion")
+    return [
+        cancellations._Direction(run_config, run_config.session_contacts, *hop)
+        for hop in ((0, 1), (1, 0))
+    ]
+
+
+@pytest.mark.parametrize(("margin", "delay"), [(1, 1), (2, 1), (3, 1), (2, 1.4), (2, 0.6)])
+def test_simulated_timers_are_those_of_the_ion_export(tune, tmp_path, margin, delay):
+    contacts = make_bidirectional_contacts("a", "e", 0, 400, 1e5, delay)
+    setting = f"timers.margin={margin} s"
+    scenario = make_scenario(contacts, [make_flow("a", "e")], settings=[setting])
+    tune(scenario, target="ion", is_plan_only=True, fixed_keys=["timers.margin", "ltp.max_retries"])
+    commands = (tmp_path / "ion/node1/node1.rc").read_text()
+    own_seconds, peer_seconds, retry_count = (
+        int(re.search(pattern, commands, re.MULTILINE)[1])
+        for pattern in (r"ownqtime (\d+)", r"^a span .* (\d+)$", r"maxretries (\d+)")
+    )
+    assert "1 2 1\n" in (tmp_path / "ion/contacts.ionrc").read_text()
+    timeout = 2 + 2 * (own_seconds // 2) + peer_seconds  # `setTimer` in ION's libltpP.c
+    directions, times = make_directions(contacts, setting), np.array([0.999 * SECOND])
+    request = cancellations._send_requests(*directions, times, 1, np.arange(1))
+    assert request.cancellations / SECOND == pytest.approx([(1 + retry_count) * timeout], abs=0.01)
+
+
+def test_answered_request_skips_its_remaining_retries(monkeypatch):
+    contacts = make_bidirectional_contacts("a", "e", 0, 10**7, 1e5, 1)
+    outbound, inbound = make_directions(contacts)
+    outbound.attempt_count = 1_000_001
+    calls = iter(range(10))  # an eleventh call raises StopIteration
+    find_departures = outbound.find_departures
+    monkeypatch.setattr(
+        outbound, "find_departures", lambda times: (next(calls), find_departures(times))[1]
+    )
+    request = cancellations._send_requests(outbound, inbound, np.zeros(1), 1, np.arange(1))
+    assert request.cancellations.tolist() == [(8 * 1_000_001 - 1) * SECOND]
+
+
+@pytest.mark.parametrize("count", [0, 1, 7, 30, 200])
+def test_skipped_timeouts_equal_single_ones(count):
+    contacts = [
+        ("a", "e", start, start + 70, 1e5, 1 + start // 300) for start in range(0, 900, 100)
+    ]
+    contacts += [("e", "a", start, start + 90, 1e5, 2) for start in range(20, 900, 130)]
+    outbound, inbound = make_directions(contacts)
+    expected = times = np.arange(1000.0) * SECOND
+    for _ in range(count):
+        arrivals = outbound.find_departures(expected)[1]
+        expected = inbound.find_departures(arrivals)[1] + outbound.queue_time
+    assert np.array_equal(cancellations._add_timeouts(outbound, inbound, times, count), expected)
 
 
 def test_deep_fade_fails_and_is_named(tune):

@@ -300,6 +300,7 @@ class EmulatedNode(ChannelOutput):
         context = Context(
             time, plan, settings, self.index, incarnation, self._ledger, self.payloads
         )
+        context.detects_silence = timeline.run_config.session_contacts is None
         tables = revision.routing_tables
         agent = Agent(
             context, journal, self._delivered, self._create_channels, tables, self._commit_now

@@ -34,6 +34,7 @@ class Context(Scheduler):
         self.ledger = ledger
         self.payloads = payloads
         self.block_growth_divisor = 0  # see BLOCK_GROWTH_TABLE; with 0, blocks do not grow
+        self.detects_silence = True  # False in a trial for ION, which sends to a silent neighbor
         self.priority_changes: PriorityTable | None = None
         self.due_peers = vec[i64]()  # the neighbors whose links need service
         self._first_event: Event | None = None

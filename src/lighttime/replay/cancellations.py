@@ -55,13 +55,18 @@ class _Direction:
         self._modeled = _Timeline(run_config.plan.contacts, links)
         self.parameters = parameters = HopParameters(run_config.plan, settings, node, peer)
         self.attempt_count = 1 + max(MIN_ION_RETRIES, parameters.max_retries)
-        self.queue_time = round_up(2 * (settings.processing_delay + parameters.margin), SECOND)
+        self.queue_time = max(
+            SECOND, round_up(2 * (settings.processing_delay + parameters.margin), SECOND)
+        )
 
     def find_departures(self, times: FloatArray) -> tuple[FloatArray, FloatArray]:
-        """Return when segments that are queued at `times` leave, and their planned arrivals."""
+        """Return when segments that are queued at `times` leave, and their expected arrivals.
+
+        The exported ranges are the planned delays, rounded to whole seconds.
+        """
         rows = self.planned.find_rows(times)
         departures = np.maximum(times, self.planned.start[rows])
-        return departures, departures + self.planned.delay[rows]
+        return departures, departures + (self.planned.delay[rows] + SECOND // 2) // SECOND * SECOND
 
     def find_conditions(self, departures: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the loss rate at `departures`, which is 1 in an outage, and the arrival times."""
@@ -87,6 +92,31 @@ class _Request(NamedTuple):
     cancellations: FloatArray  # when the last timer expires
 
 
+def _add_timeouts(
+    outbound: _Direction, inbound: _Direction, times: FloatArray, count: int
+) -> FloatArray:
+    """Return `times` after `count` timeouts, which are equal within a pair of planned contacts."""
+    times, counts = times.copy(), np.full_like(times, count)
+    while len(indexes := np.flatnonzero((counts > 0) & np.isfinite(times))):
+        departures, arrivals = outbound.find_departures(times[indexes])
+        replies, deadlines = inbound.find_departures(arrivals)
+        times[indexes] = deadlines = deadlines + outbound.queue_time
+        counts[indexes] -= 1
+        is_periodic = (replies == arrivals) & np.isfinite(deadlines)
+        indexes, departures, arrivals, deadlines = (
+            item[is_periodic] for item in (indexes, departures, arrivals, deadlines)
+        )
+        remaining_times = np.minimum(
+            outbound.planned.end[outbound.planned.find_rows(departures)] - departures,
+            inbound.planned.end[inbound.planned.find_rows(arrivals)] - arrivals,
+        )
+        timeouts = deadlines - departures
+        steps = np.minimum(counts[indexes], np.ceil(remaining_times / timeouts) - 1)
+        times[indexes] += steps * timeouts
+        counts[indexes] -= steps
+    return times
+
+
 def _send_requests(
     outbound: _Direction, inbound: _Direction, times: FloatArray, seed: int, *keys: IntArray
 ) -> _Request:
@@ -103,6 +133,11 @@ def _send_requests(
         first_arrivals = np.minimum(first_arrivals, arrivals)
         first_answers = np.minimum(first_answers, answers)
         times = inbound.find_departures(planned_arrivals)[1] + outbound.queue_time
+        if not attempt:
+            times -= SECOND  # ION rounds the start of a timer down to a whole second
+        if (times >= first_answers).all():  # no later copy can be the first
+            times = _add_timeouts(outbound, inbound, times, outbound.attempt_count - 1 - attempt)
+            break
     return _Request(first_arrivals, first_answers, times)
 
 

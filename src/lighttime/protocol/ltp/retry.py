@@ -146,7 +146,11 @@ class Prober(Timer):
             # While answers keep arriving, this one may be queued behind them.
             self.context.set_timer(self, self._answer_time + 2 * self.policy.parameters.margin)
         self._timeout_count += 1
-        if self._timeout_count >= SILENCE_THRESHOLD and self._probe_count:
+        if (
+            self._timeout_count >= SILENCE_THRESHOLD
+            and self._probe_count
+            and self.context.detects_silence
+        ):
             self.is_silent = True
             self.context.emit_event(SilenceDetected(self.peer))
 

@@ -80,7 +80,8 @@ def move_margins_to_delays(
         if all(map(len, hop_excesses)):
             margins = [HopParameters(plan, settings, *hop).margin for hop in hops]
             excess = sum(int(item.min()) for item in hop_excesses) // 2
-            if (shift := min(excess, min(margins) - settings.timers.margin)) > 0:
+            # ION's ranges are whole seconds, so a fraction would change its simulated timeouts.
+            if (shift := min(excess, min(margins) - settings.timers.margin) // SECOND * SECOND) > 0:
                 shifts[links[0] + links[1]] = shift
                 for hop, margin in zip(hops, margins, strict=True):
                     values[plan.format_hop(*hop)] = margin - shift

@@ -198,11 +198,12 @@ def _format_commands(
         peer = span.peer_number
         port = select_port(node.index, span.peer_index, PORTS.start + span.peer_index)
         queue_seconds = math.ceil(2 * (settings.processing_delay + span.margin) / SECOND)
+        queue_seconds -= 2 * (own_queue_seconds // 2)  # ION adds two halves, each rounded down
         ltp += [
             f"a span {peer} {factor * span.export_sessions} {factor * span.import_sessions} "
             f"{settings.ltp.segment_size} {span.block_size} {aggregation_seconds} "
             f"'udplso {HOST}:{port}' "
-            f"{max(1, queue_seconds - own_queue_seconds)}",
+            f"{max(1, queue_seconds)}",
             f"m span {peer} maxretries {max(MIN_ION_RETRIES, span.max_retries)}",
         ]
         bundle += [f"a outduct ltp {peer} ltpclo", f"a plan ipn:{peer}.0"]
