@@ -4,8 +4,11 @@ Only one run directory may have these numbers, and none may disappear, or bundle
 """
 
 import contextlib
+import ctypes
 import fcntl
 import os
+import secrets
+import struct
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
@@ -21,12 +24,18 @@ from lighttime.store.file_io import create_directory
 DIRECTORY_NAME: Final = "acknowledged"
 RECORD_PATH: Final = Path("control", "acknowledged.json")
 _UNKNOWN_MARKER_NAME: Final = "unknown"  # exists if another run directory may have the numbers
+_STAMP_PREFIX: Final = "acknowledged.stamp-"
+_AT_FDCWD: Final = -100
+_STATX_BTIME: Final = 0x800
+_STATX: Final = struct.Struct("=I76xqI164x")  # the mask and the birth time of `struct statx`
 
 
 class _Record(msgspec.Struct, frozen=True):
     """It is outside RUN/acknowledged, so it outlasts a deletion. Releases up to 0.5.0 have none."""
 
-    directory_id: str = ""
+    directory_id: str = ""  # the inode of the run directory, and the birth time of the stamp
+    # Each update replaces the stamp, so a restore must create the earlier one again.
+    stamp_name: str = _STAMP_PREFIX
     file_names: frozenset[str] = frozenset()  # each is recorded before its first acknowledgement
     is_copy: bool = False  # the marker has been written
 
@@ -35,6 +44,14 @@ def _write_file(path: Path, content: bytes) -> None:
     with replace_file(path) as temporary_path:
         temporary_path.write_bytes(content)
     sync_path(path.parent)
+
+
+def _read_birth_time(path: Path) -> int:
+    """Without one, return the ctime: no copy has that either, but a link or `chown` changes it."""
+    buffer = ctypes.create_string_buffer(_STATX.size)
+    ctypes.CDLL(None).statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, buffer)
+    mask, seconds, nanoseconds = _STATX.unpack(buffer)
+    return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME else path.stat().st_ctime_ns
 
 
 class Acknowledgements:
@@ -94,26 +111,33 @@ class Acknowledgements:
 
     def _update_record(self, has_other_collector: bool) -> _Record:
         """Deleting the marker overrides it, but deleting all of RUN/acknowledged does not."""
-        record, directory_id = self._read_record(), self._read_directory_id()
+        record = self._read_record()
         is_copy = (
             has_other_collector
-            or record.directory_id not in ("", directory_id)
+            or record.directory_id not in ("", self._read_directory_id(record.stamp_name))
             or (record.is_copy and not self.directory.exists())
         )
         if is_copy:
             create_directory(self.directory)
             _write_file(self.marker_path, b"another run directory may have served receivers\n")
         is_marked = record.is_copy or self.marker_path.exists()
-        updated = replace(record, directory_id=directory_id, is_copy=is_marked)
+        name = f"{_STAMP_PREFIX}{secrets.token_hex(8)}"
+        _write_file(self._record_path.with_name(name), b"this file identifies the run directory\n")
+        directory_id = self._read_directory_id(name)
+        updated = replace(record, directory_id=directory_id, stamp_name=name, is_copy=is_marked)
         self._write_record(record, updated)
+        for path in self._record_path.parent.glob(f"{_STAMP_PREFIX}*"):
+            if path.name != name:
+                path.unlink()
+        sync_path(self._record_path.parent)
         return updated
 
-    def _read_directory_id(self) -> str:
-        """No copy of a file has its ctime. Unlike the directory's vote, this one never changes."""
-        path = self._record_path.with_suffix(".identity")
-        if not path.exists():
-            _write_file(path, b"the ctime of this file identifies the run directory\n")
-        return f"{self._run_directory.stat().st_ino:x}-{path.stat().st_ctime_ns:x}"
+    def _read_directory_id(self, stamp_name: str) -> str:
+        try:
+            birth_time = _read_birth_time(self._record_path.with_name(stamp_name))
+        except FileNotFoundError:
+            return ""
+        return f"{self._run_directory.stat().st_ino:x}-{birth_time:x}"
 
     def _read_record(self) -> _Record:
         try:

@@ -128,6 +128,8 @@ class EndedNode(MailboxReader):
         if self._locked_fd >= 0:
             os.close(self._locked_fd)
             self._locked_fd = -1
+            with contextlib.suppress(OSError):  # it outdates a backup from during the call
+                self._acknowledgements.claim_directory()
 
     def get_mailbox(self, kind: MailboxKind, service: int) -> Mailbox:
         return Mailbox(self._journal, kind, service)

@@ -101,6 +101,12 @@ class _OutboundConnection(Connection):
         self._process = process
         super().__init__(sender._loop, stream)
 
+    def abort(self, error: OSError | None) -> None:
+        """The end of the stream may be read before a failed write is repeated."""
+        if error is None and self.unsent_size:
+            error = BrokenPipeError("the connection has ended with unsent messages")
+        super().abort(error)
+
     def on_close(self, error: OSError | None) -> None:
         del self._sender.connections[self._process]
         if error is not None:  # the peer has not read all messages

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import Manifest, RunError, update_manifest
 from lighttime.cluster.placement.layout import HostEntry
-from lighttime.cluster.remote.bootstrap import connect_daemons
+from lighttime.cluster.remote.bootstrap import DaemonProblem, connect_daemons
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.plan.errors import InputError
 
@@ -60,13 +60,13 @@ class RunDaemons:
         is_from_file: bool = False,
     ) -> None:
         self._manifest = manifest
+
+        def create_client(entry: HostEntry) -> RemoteHost:
+            client = RemoteHost(entry, key, manifest.layout.run_id)
+            return resources.enter_context(contextlib.closing(client))
+
         entries = (_locate_host(manifest, host, is_from_file=is_from_file) for host in hosts)
-        daemons = [
-            resources.enter_context(
-                contextlib.closing(RemoteHost(entry, key, manifest.layout.run_id))
-            )
-            for entry in entries
-        ]
+        daemons = list(map(create_client, entries))
         # All are by host name.
         self.daemons: dict[str, RemoteHost] = {}  # those that answer
         self.paths: dict[str, str] = {}  # of their directories
@@ -74,6 +74,12 @@ class RunDaemons:
         self._hosts = {host.name: host for host in hosts}
         self._recorded = {host.name: host for host in manifest.layout.list_copy_holders()}
         results = connect_daemons(daemons, key) if daemons else []
+        for index, result in enumerate(results):
+            if isinstance(result, DaemonProblem) and result.has_exited:
+                host = hosts[index]
+                if host != daemons[index].entry and self._may_be_replaced(host):
+                    daemons[index] = create_client(host)  # in its own default directory
+                    (results[index],) = connect_daemons([daemons[index]], key)
         for daemon, result in zip(daemons, results, strict=True):
             if isinstance(result, Machine):
                 self.daemons[daemon.entry.name] = daemon
@@ -135,6 +141,10 @@ class RunDaemons:
         with ThreadPoolExecutor(max(1, len(self.daemons))) as executor:
             list(executor.map(rejoin_daemon, self.daemons.values()))
         return manifest
+
+    def _may_be_replaced(self, host: HostEntry) -> bool:
+        old = self._recorded.get(host.name, host)
+        return (old.address, old.port, old.ssh) != (host.address, host.port, host.ssh)
 
     def _read_epoch(self, name: str) -> int:
         """Return the epoch of the run's files of host `name` at its address, or -1."""

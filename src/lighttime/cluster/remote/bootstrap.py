@@ -14,6 +14,7 @@ from lighttime.plan.document import raise_problems
 from lighttime.transport.framing import AuthenticationError
 
 SSH_TIMEOUT_S: Final = 120
+_SSH_ERROR_STATUS: Final = 255
 
 
 def build_ssh_command(entry: HostEntry) -> list[str]:
@@ -29,23 +30,26 @@ def build_ssh_command(entry: HostEntry) -> list[str]:
     return ["ssh", *options, "--", entry.ssh, shlex.join([executable, *arguments])]
 
 
-def _start_daemon(entry: HostEntry, key: bytes) -> None:
+class DaemonProblem(NamedTuple):
+    message: str
+    is_unreachable: bool = False  # otherwise the daemon answered, and waiting will not help
+    has_exited: bool = False  # OpenSSH has run the daemon's command, which failed
+
+
+def _start_daemon(entry: HostEntry, key: bytes) -> DaemonProblem | None:
     try:
         result = subprocess.run(
             build_ssh_command(entry), input=key, capture_output=True, timeout=SSH_TIMEOUT_S
         )
     except (OSError, subprocess.TimeoutExpired) as error:
-        raise RunError(f"host {entry.name}: cannot run ssh: {error}") from error
-    if result.returncode:
-        output = result.stderr.decode(errors="replace").strip()
-        if "--no-rejoin" in output:  # its usage error
-            output = "its lighttime is 0.5.0 or earlier; install the same one on all machines"
-        raise RunError(f"host {entry.name}: starting its daemon through ssh failed: {output}")
-
-
-class DaemonProblem(NamedTuple):
-    message: str
-    is_unreachable: bool = False  # otherwise the daemon answered, and waiting will not help
+        return DaemonProblem(f"host {entry.name}: cannot run ssh: {error}", is_unreachable=True)
+    if not result.returncode:
+        return None
+    output = result.stderr.decode(errors="replace").strip()
+    if "--no-rejoin" in output:  # its usage error
+        output = "its lighttime is 0.5.0 or earlier; install the same one on all machines"
+    message = f"host {entry.name}: starting its daemon through ssh failed: {output}"
+    return DaemonProblem(message, True, result.returncode != _SSH_ERROR_STATUS)
 
 
 def _reach_daemon(client: DaemonClient, key: bytes) -> Machine | DaemonProblem:
@@ -56,11 +60,7 @@ def _reach_daemon(client: DaemonClient, key: bytes) -> Machine | DaemonProblem:
         except ConnectionRefusedError:
             if entry.ssh is None:
                 raise
-        try:
-            _start_daemon(entry, key)
-        except RunError as error:
-            return DaemonProblem(str(error), is_unreachable=True)
-        return client.describe_machine()
+        return _start_daemon(entry, key) or client.describe_machine()
     except AuthenticationError:
         return DaemonProblem(
             f"host {entry.name}: its daemon has a different cluster key, or is lighttime 0.1.0; "

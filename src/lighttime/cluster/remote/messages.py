@@ -219,7 +219,13 @@ class RemoveRun(RunRequest, frozen=True):
 ExportRequest = CollectResults | CollectOpenLedgers | CollectHeldBundles
 # A daemon serves these for a run that it has not rejoined. To all others, it is as if down.
 DormantRunRequest = (
-    RejoinRun | DownloadInput | ListReplicas | CollectHeldBundles | CollectEarlierFiles | RemoveRun
+    RejoinRun
+    | DownloadInput
+    | GetCommitExtents
+    | ListReplicas
+    | CollectHeldBundles
+    | CollectEarlierFiles
+    | RemoveRun
 )
 AnyRequest = (
     DescribeMachine
