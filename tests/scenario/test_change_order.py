@@ -155,6 +155,21 @@ def test_added_pass_has_what_the_actual_contacts_record_of_its_link():
     assert rows[1:3] == [(2000, 2100, 9000), (2100, 2400, 50_000)]
 
 
+@pytest.mark.parametrize("rate", [50_000, 200_000])
+def test_replanned_pass_keeps_its_recorded_values(convert_scenario, rate):
+    actual = list_passes((100, 200), (8000, 8100), rate=50_000, delay="9 s")
+    replanned = list_passes((8000, 8100), rate=rate, delay="9 s")
+    base = build_orbiter(PLANNED, actual_contacts=actual)
+    option = convert_scenario(apply_changes(base, 500, add_contacts=replanned))
+    assert list_actual(option, columns=["rate", "delay"])[1:] == [(8000, 8100, 50_000, 9 * SECOND)]
+
+
+def test_log_of_the_past_slows_neither_planned_nor_added_passes(convert_scenario):
+    base = build_orbiter(PLANNED, actual_contacts=list_passes((100, 200), rate=50_000))
+    option = convert_scenario(apply_changes(base, 500, add_contacts=EXTRA))
+    assert [row[2] for row in list_actual(option, columns=["rate"])] == [50_000, 100_000, 100_000]
+
+
 def test_further_files_are_read_like_the_plan(tmp_path, convert_scenario):
     titles = "source,destination,start,lock,unlock,end\n"
     keys = 'files.columns = { start = "lock", end = "unlock" }\nfiles.two_way = true\n'

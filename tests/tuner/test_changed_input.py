@@ -104,8 +104,10 @@ def test_report_edits_the_change_that_overrides_its_settings():
     scenario = build_two_relays("cgr")
     run_config = build_run_config(scenario, payload_mode="virtual")
     candidates = list_candidate_changes(run_config, measure_scenario(scenario))
-    best = try_remedies(run_config, candidates, 600, 1, executor=InlineExecutor()).best
+    report = try_remedies(run_config, candidates, 600, 1, executor=InlineExecutor())
+    best = report.best
     assert not best.undelivered_bytes
+    assert report.best_settings is None  # it would repeat `best`
     assert [edit.key for item in best.changes for edit in item.setting_edits] == [
         "routing.algorithm"
     ]

@@ -82,6 +82,15 @@ def test_spread_is_drawn_once_around_the_stated_rate(factor, actual_rate, mean, 
     assert min(row[2] for row in list_rows(best, best.contacts, columns=["rate"])) >= rates.max()
 
 
+@pytest.mark.parametrize(("slow_count", "mean"), [(len(PERIODS), 70_000), (2, 100_000)])
+def test_wide_spread_does_not_hide_a_slow_link(add_branch, slow_count, mean):
+    """Two recorded passes at the edge of the spread can be chance, but not all of them."""
+    rules = {"links": [{"link": DOWNLINK, "rate_spread": 0.3}]}
+    actual = list_passes(*PERIODS[:slow_count], rate=70_000)
+    model = SampleModel(add_branch(build_week(actual_contacts=actual, error_model=rules)))
+    assert np.mean(list_values(model, "rate")) == pytest.approx(mean, rel=0.05)
+
+
 def test_run_that_agrees_with_the_error_model_changes_no_sample():
     rules = {"links": [{"link": DOWNLINK, "rate_factor": 0.8, "rate_spread": 0.2}]}
     model, contradictions = learn_model(scenario := build_week(error_model=rules))

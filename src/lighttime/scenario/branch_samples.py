@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import structs
 
 from lighttime.plan.model import ContactTable, IntArray, Plan
-from lighttime.scenario.branches import get_base_scenario, get_past_scenario
+from lighttime.scenario.branches import get_base_scenario, get_past_scenario, has_log_ended
 from lighttime.scenario.change_types import Branch
 from lighttime.scenario.conditions import DAMAGE_KINDS
 from lighttime.scenario.contact_list import compute_link_keys
@@ -35,12 +35,13 @@ from lighttime.scenario.intervals import (
 )
 from lighttime.scenario.link_values import (
     apply_link_values,
+    find_slow_links,
     select_worse_values,
     transfer_link_values,
 )
 from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
 from lighttime.scenario.outages import Past, draw_outages
-from lighttime.scenario.partial_files import describe_links, find_logged_period
+from lighttime.scenario.partial_files import describe_links
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.tracks import find_tracks
@@ -118,16 +119,6 @@ def _draw_contacts(
     return draw_rates(plans[0], table, passes, model, seed)
 
 
-def _has_log_ended(scenario: Scenario, time: int) -> bool:
-    """Return whether the scenario's files have planned passes after `time`, but no actual ones."""
-    own = get_past_scenario(scenario, 0)
-    if own.actual is None:
-        return False
-    tables = own.actual, own.plan.contacts
-    logged_end, planned_end = (find_logged_period(own.plan, table)[1] for table in tables)
-    return logged_end <= time < planned_end
-
-
 def _find_open_outages(
     base: Scenario, past: ContactTable, time: int, times: IntArray
 ) -> ContactTable:
@@ -152,10 +143,19 @@ def tabulate_link_values(scenario: Scenario, measured: ContactTable | None) -> C
     """
     planned = values = scenario.plan.contacts
     if scenario.actual:
-        is_log = any(_has_log_ended(scenario, item.time) for item in list_seed_branches(scenario))
+        is_log = any(has_log_ended(scenario, item.time) for item in list_seed_branches(scenario))
         unlisted: Final = "unchanged" if is_log else "median"
         values = transfer_link_values(planned, planned, scenario.actual, unlisted)
     return select_worse_values(planned, values, measured or planned)
+
+
+def _apply_stated_values(
+    scenario: Scenario, table: ContactTable, values: ContactTable, model: ErrorModel
+) -> ContactTable:
+    """The scenario's own files decide which links are slow, so that all options agree."""
+    own = get_past_scenario(scenario, 0)
+    slow_links = find_slow_links(own.plan, own.actual, model)
+    return apply_link_values(table, scenario.plan, values, model, slow_links)
 
 
 def sample_contacts(
@@ -182,7 +182,7 @@ def sample_contacts(
     def draw_stage(index: int, times: IntArray, past: Past | None) -> ContactTable:
         model = models[index]
         table = _draw_contacts(replace(scenario, error_model=model), seeds[index], times, past)
-        return apply_link_values(table, plan, get_values(), model)
+        return _apply_stated_values(scenario, table, get_values(), model)
 
     if models[0].has_outages and not (scenario.actual and (is_recorded or branches)):
         contacts = draw_stage(0, np.zeros(len(plan.link_source), np.int64), None)
@@ -192,7 +192,7 @@ def sample_contacts(
             contacts = apply_link_values(contacts, plan, get_values(), ErrorModel())
     for index, branch in enumerate(branches, 1):
         is_redrawn = models[index].has_outages and seeds[index] != branch.past_seed
-        if is_redrawn or _has_log_ended(scenario, branch.time):
+        if is_redrawn or has_log_ended(scenario, branch.time):
             contacts = _splice_future(scenario, branch, contacts, partial(draw_stage, index))
     return contacts
 
@@ -228,7 +228,7 @@ def remove_future_damage(scenario: Scenario) -> Scenario:
     def draw_future(times: IntArray, past: Past | None) -> ContactTable:
         table = _draw_contacts(intact, scenario.seed, times, past)
         values = tabulate_link_values(scenario, None)
-        return apply_link_values(table, scenario.plan, values, intact_model)
+        return _apply_stated_values(scenario, table, values, intact_model)
 
     contacts = sample_contacts(scenario, scenario.seed)
     crashes = sample_branch_crashes(scenario, scenario.seed)
@@ -244,13 +244,13 @@ def remove_future_damage(scenario: Scenario) -> Scenario:
 def describe_actual_contacts(scenario: Scenario, time: int) -> list[str]:
     """Return warnings of how the samples after `time` use the scenario's `actual_contacts`."""
     base = get_base_scenario(scenario)
-    plan, has_log_ended = base.plan, _has_log_ended(base, time)
-    if base.actual is None or not (base.error_model.has_outages or has_log_ended):
+    plan, is_log = base.plan, has_log_ended(base, time)
+    if base.actual is None or not (base.error_model.has_outages or is_log):
         return []
     warnings = [
         f"the actual contacts record no pass after {describe_plan_time(plan, time)}; unlike a run "
         "of the scenario, the samples follow the plan and the error model from then on"
-    ] * has_log_ended
+    ] * is_log
     outages = _find_open_outages(base, base.actual, time, np.full(len(plan.link_source), time))
     is_down = np.zeros(len(plan.link_source), np.bool_)
     is_down[outages.link[outages.end == plan.end]] = True

@@ -41,6 +41,7 @@ from lighttime.scenario.later_start import drop_superseded_revisions, restore_st
 from lighttime.scenario.link_roles import find_wired_links
 from lighttime.scenario.link_values import transfer_link_values
 from lighttime.scenario.model import LinkFault, Scenario
+from lighttime.scenario.partial_files import find_logged_period
 from lighttime.scenario.products import change_products, check_product_rule, is_applicable_rule
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import Crash, PlanRevision
@@ -112,6 +113,16 @@ def get_past_scenario(scenario: Scenario, time: int) -> Scenario:
 def get_base_scenario(scenario: Scenario) -> Scenario:
     """Return `scenario` without `Scenario.branch` and the change of that branch."""
     return get_past_scenario(scenario, scenario.branch.time) if scenario.branch else scenario
+
+
+def has_log_ended(scenario: Scenario, time: int) -> bool:
+    """Return whether the scenario's files have planned passes after `time`, but no actual ones."""
+    own = get_past_scenario(scenario, 0)
+    if own.actual is None:
+        return False
+    tables = own.actual, own.plan.contacts
+    logged_end, planned_end = (find_logged_period(own.plan, table)[1] for table in tables)
+    return logged_end <= time < planned_end
 
 
 def remove_change(scenario: Scenario) -> Scenario:
@@ -313,11 +324,17 @@ def _revise_knowledge(
     return earlier + [structs.replace(item, contacts=edit(item.contacts)) for item in later]
 
 
-def _add_actual_time(actual: ContactTable, added: ContactTable, own: Scenario) -> ContactTable:
-    """Return `actual` with `added`. What the files of the scenario `own` record of it remains."""
+def _add_actual_time(
+    actual: ContactTable, added: ContactTable, own: Scenario, is_log: bool
+) -> ContactTable:
+    """Return `actual` with `added`. What the files of the scenario `own` record of it remains.
+
+    A log of the past says as little about added time as about planned time.
+    """
     assert own.actual
     planned = own.plan.contacts
-    added = transfer_link_values(added, planned, own.actual, "worse median")
+    unlisted: Final = "unchanged" if is_log else "worse median"
+    added = transfer_link_values(added, planned, own.actual, unlisted, keeps_stated_values=True)
     added = subtract_contacts(added, subtract_contacts(planned, own.actual))
     unplanned = subtract_contacts(own.actual, planned)
     return overlay_contacts(actual, subtract_contacts(added, unplanned))
@@ -345,7 +362,7 @@ def _change_contacts(
         faults = cover_added_time(faults, cut_plan, plan, link_times + start)
     if actual and change.new_contacts:
         own = restore_schedule(restore_start(get_past_scenario(base, 0)))
-        actual = _add_actual_time(actual, added, own)
+        actual = _add_actual_time(actual, added, own, has_log_ended(base, change.time or 0))
     time = (change.time or 0) + start
     revisions = _revise_knowledge(scenario, time, lambda table: add_contacts(cut_table(table)))
     return replace(scenario, plan=plan, actual=actual, faults=faults, revisions=revisions)

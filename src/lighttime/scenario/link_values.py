@@ -1,5 +1,7 @@
 """The rates, delays and losses that actual contacts or measured runs state for planned time."""
 
+import math
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any, Final, Literal
 
@@ -11,15 +13,18 @@ from lighttime.scenario.conditions import ErrorModel
 from lighttime.scenario.damage import tabulate_link_models
 from lighttime.scenario.intervals import (
     clip_to_windows,
+    find_passes,
     overlay_contacts,
     select_rows,
     subtract_contacts,
 )
+from lighttime.scenario.link_roles import find_permanent_rows
 from lighttime.scenario.schema import MAX_RATE
 
 # The deviation of a row that is as planned: a ratio, an excess, and two replacing values.
 _NO_DEVIATIONS: Final = {"rate": 1.0, "delay": 0, "loss": -1.0, "burst": -1}
 RATE_TOLERANCE: Final = 0.01  # of a rate, beyond the range that an error model draws
+MEDIAN_DEVIATION_COUNT: Final = 3  # standard deviations, by which a median rate may be chance
 _Columns = dict[str, NDArray[Any]]
 
 
@@ -74,17 +79,24 @@ def transfer_link_values(
     planned: ContactTable,
     stated: ContactTable,
     unlisted: Literal["median", "worse median", "unchanged"] = "median",
+    *,
+    keeps_stated_values: bool = False,
 ) -> ContactTable:
     """Return `table` with the deviations of `stated` from `planned`, or itself if there are none.
 
     `unlisted` selects the deviation of time that either lacks: its link's median, or that only
-    where it is for the worse, or none.
+    where it is for the worse, or none. With `keeps_stated_values`, a deviating rate or delay of
+    `stated` replaces that of `table` instead of scaling or shifting it.
     """
     listed, deviations = _compute_deviations(planned, stated)
     if not _select_deviating_rows(deviations).any():
         return table
     parts, rows = clip_to_windows(table, listed.offsets, listed.start, listed.end)
-    changed = _apply_deviations(parts, {name: item[rows] for name, item in deviations.items()})
+    columns = {name: item[rows] for name, item in deviations.items()}
+    if keeps_stated_values:
+        columns["rate"] = np.where(columns["rate"] != 1, listed.rate[rows] / parts.rate, 1)
+        columns["delay"] = np.where(columns["delay"], listed.delay[rows] - parts.delay, 0)
+    changed = _apply_deviations(parts, columns)
     if unlisted != "unchanged":
         parts, medians = subtract_contacts(table, listed), _compute_link_medians(listed, deviations)
         medians = {name: column[parts.link] for name, column in medians.items()}
@@ -118,13 +130,44 @@ def select_worse_values(
     return replace(parts, **columns)
 
 
+def differs_from_rate_rule(ratio: float, factor: float, spread: float, pass_count: int) -> bool:
+    """Test the median of `pass_count` uniform draws. A link without passes has no spread."""
+    share = min(1, MEDIAN_DEVIATION_COUNT / math.sqrt(pass_count + 2)) if pass_count else 0
+    return abs(ratio / factor - 1) > RATE_TOLERANCE + share * spread
+
+
+def find_slow_links(plan: Plan, actual: ContactTable | None, model: ErrorModel) -> list[int]:
+    """Return the links whose median rate in `actual` is below that of `model` beyond chance."""
+    if not (actual and model.has_rate_factors):
+        return []
+    listed, deviations = _compute_deviations(plan.contacts, actual)
+    ratios, rules = (
+        _compute_link_medians(listed, deviations)["rate"],
+        tabulate_link_models(plan, model),
+    )
+    passes = find_passes(plan.contacts)
+    rows = np.unique(clip_to_windows(listed, passes.offsets, passes.start, passes.end)[1])
+    rows = rows[~find_permanent_rows(plan, passes)[rows]]
+    counts = np.bincount(passes.link[rows], minlength=len(ratios))
+    factors, spreads = rules["rate_factor"], rules["rate_spread"]
+    return [
+        link
+        for link in np.flatnonzero(ratios < factors).tolist()
+        if differs_from_rate_rule(ratios[link], factors[link], spreads[link], counts[link])
+    ]
+
+
 def apply_link_values(
-    table: ContactTable, plan: Plan, values: ContactTable, model: ErrorModel
+    table: ContactTable,
+    plan: Plan,
+    values: ContactTable,
+    model: ErrorModel,
+    slow_links: Sequence[int] = (),
 ) -> ContactTable:
     """Return `table`, whose rates `model` drew, with the `values` that deviate from `plan`.
 
-    A stated rate that `model` can draw is one of its draws. Any other replaces the mean and keeps
-    the spread, unless it exceeds a declared `rate_factor`.
+    A stated rate that `model` can draw is one of its draws, except a low one of `slow_links`. Any
+    other replaces the mean and keeps the spread, unless it exceeds a declared `rate_factor`.
     """
     planned = plan.contacts
     if values is planned:
@@ -136,6 +179,7 @@ def apply_link_values(
     factors, spreads = rules["rate_factor"][parts.link], rules["rate_spread"][parts.link]
     has_rule = (factors != 1) | (spreads > 0)
     is_drawn = has_rule & (np.abs(ratios / factors - 1) <= spreads + RATE_TOLERANCE)
+    is_drawn &= ~(np.isin(parts.link, slow_links) & (ratios < factors))
     is_replaced = (ratios != 1) & ~is_drawn & ((ratios < factors) | (factors == 1))
     changed = replace(
         parts,

@@ -115,7 +115,8 @@ def _describe_attempts(run: FinishedRun, report: RemedyReport, baseline: Attempt
     else:
         if attempt := report.best_settings:
             yield describe_attempt("Best without a change to the plan", attempt)
-            yield f"Its settings: {_format_set_options(_list_assignments(run, attempt))}"
+            if not any(change.setting_edits for change in attempt.changes):
+                yield f"Its settings: {_format_set_options(_list_assignments(run, attempt))}"
         yield describe_attempt("Best", best)
         if report.seed_test:
             yield describe_seed_test(report.seed_test)

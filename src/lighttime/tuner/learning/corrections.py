@@ -21,6 +21,7 @@ from lighttime.replay.samples import Outages, SampleModel, list_link_names
 from lighttime.scenario.conditions import DAMAGE_KINDS, MAX_RATE_FACTOR, LinkModel
 from lighttime.scenario.damage import tabulate_link_models
 from lighttime.scenario.intervals import clip_to_windows
+from lighttime.scenario.link_values import differs_from_rate_rule
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.learning.estimators import Damage, estimate_failures
 from lighttime.tuner.learning.link_estimates import LinkEstimates, remove_permanent_time
@@ -31,7 +32,6 @@ from lighttime.tuner.learning.runs import MeasuredRun
 TOLERANCE: Final = 0.01  # of a delay or a rate
 COUNT_TOLERANCE: Final = 0.2  # of an expected count
 MIN_DEVIANCE: Final = 16  # four standard deviations, because each link is a separate test
-MEDIAN_DEVIATION_COUNT: Final = 3  # standard deviations, by which a median rate may be chance
 MIN_LOSS_EVENT_COUNT: Final = 10  # fewer give no rate; the edges of outages can cause them
 
 
@@ -68,12 +68,6 @@ def _summarize_links(estimates: LinkEstimates) -> pl.DataFrame:
     return links.with_columns(pl.col("pass_count").fill_null(0))
 
 
-def _differs_from_rate_rule(ratio: float, factor: float, spread: float, pass_count: int) -> bool:
-    """Test the median of `pass_count` uniform draws. A link without passes has no spread."""
-    share = min(1, MEDIAN_DEVIATION_COUNT / math.sqrt(pass_count + 2)) if pass_count else 0
-    return abs(ratio / factor - 1) > TOLERANCE + share * spread
-
-
 def _correct_contacts(
     plan: Plan, rules: dict[str, FloatArray], links: pl.DataFrame, findings: Findings
 ) -> tuple[ContactTable, list[LinkModel]]:
@@ -103,7 +97,7 @@ def _correct_contacts(
         if is_corrected := ratio is not None and abs(ratio - 1) > TOLERANCE:
             rate[rows] = np.rint(rate[rows] * ratio).clip(1)
         factor, spread = rules["rate_factor"][link], rules["rate_spread"][link]
-        if ratio is not None and _differs_from_rate_rule(ratio, factor, spread, count):
+        if ratio is not None and differs_from_rate_rule(ratio, factor, spread, count):
             if is_corrected or ratio < factor:
                 declared = f"; the error model has {factor:.0%}" * bool(factor != 1)
                 differences.append(f"the rate is {ratio:.0%} of the planned rate{declared}")

@@ -243,7 +243,9 @@ def try_remedies(
         best,
         ranked,
         runner.last_error,
-        best_settings=best_settings if best and best.needs_scenario else None,
+        best_settings=best_settings
+        if best and best.needs_scenario and best != best_settings
+        else None,
         is_finished=search.is_finished,
         is_minimal=all(item.is_minimal for item in reductions),
         seed_test=seed_test,
