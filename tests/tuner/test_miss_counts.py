@@ -1,5 +1,7 @@
 """All commands count a miss as `run` does, and no rank contradicts the mean costs."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from msgspec import structs
@@ -9,6 +11,7 @@ from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.commands import list_command_marks
 from lighttime.analysis.report.run_metrics import get_level
 from lighttime.analysis.summary import format_verdict
+from lighttime.plan.errors import InputError
 from lighttime.replay.paired import Measures, rank_candidates
 from lighttime.replay.runner import InlineExecutor
 from lighttime.replay.selection import select_best
@@ -123,6 +126,29 @@ def test_product_that_an_option_restores_counts_against_the_others(tmp_path):
             seed_count=1,
         )
         assert {item.name: item.samples[0].missed_count for item in result.options} == expected
+
+
+def compare_after_scripted_drop(directory, **selection):
+    """An entry of `[[changes]]` drops the product `late`, and an option gives it a priority."""
+    products = [make_product("early", 0, "1 kB"), make_product("late", 1, "1 kB")]
+    rows = [item | {"flow": "images"} for item in products]
+    scenario = lighttime.build_scenario(make_rows("orbiter", "moc", 2, 3), submissions=rows)
+    changed = lighttime.apply_changes(scenario, "10 min", products=[{"name": "late", "drop": True}])
+    scripted = replace(changed, scripted_changes=(changed.branch,), branch=None)
+    options = [{"name": "restore", "products": [selection | {"priority": "bulk"}]}]
+    return compare_inline(scripted, options, directory, at="30 min", seed_count=1).summary
+
+
+def test_rule_for_a_product_of_a_scripted_drop_is_reported(tmp_path):
+    (warning,) = compare_after_scripted_drop(tmp_path, flow="images").warnings
+    assert "an earlier entry of [[changes]] drops 1 product of 'images'" in warning
+    with pytest.raises(InputError, match="drops 1 product of 'late'"):
+        compare_after_scripted_drop(tmp_path, name="late")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only [branch] keeps its products")
+def test_option_restores_a_product_of_a_scripted_drop(tmp_path):
+    assert compare_after_scripted_drop(tmp_path, flow="images").product_count == 2
 
 
 @pytest.mark.parametrize("at", [None, "30 min"])

@@ -45,7 +45,7 @@ from lighttime.scenario.formats.times import describe_plan_time, shift_times
 from lighttime.scenario.link_types import apply_link_types
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.pass_losses import list_loss_warnings
-from lighttime.scenario.products import check_product_rule, count_matches
+from lighttime.scenario.products import check_product_rule, count_matches, is_applicable_rule
 from lighttime.scenario.schema import CancellationTable, ChangeTable, FaultTable, ProductTable
 
 
@@ -211,10 +211,32 @@ class ChangeReader:
                 raise_problems([*map(describe_immutable_key, keys)])
         return [assignment for assignment, _ in located]
 
+    def _check_dropped_products(self, rule: ProductTable, key_path: KeyPath) -> None:
+        """Report the products of `rule` that the scenario's scripted changes have removed."""
+        plan, time = self._base.plan, self._time
+        if not self._base.scripted_changes:
+            return
+        stated_count, kept_count = (
+            count_matches(rule, flows, time)[1]
+            for flows in (self._base.scripted_changes[0].flows, plan.flows)
+        )
+        if (count := stated_count - kept_count) <= 0:
+            return
+        text = (
+            f"an earlier entry of [[changes]] drops {format_count(count, 'product')} of "
+            f"{rule.name or rule.flow!r} created from {describe_plan_time(plan, time)} on, which "
+            "no later change can restore; edit that entry instead"
+        )
+        if not is_applicable_rule(rule, plan, time):
+            raise InputError(text)
+        if rule.priority:
+            self.warnings.append(f"{self._document.locate(key_path)}: {text}")
+
     def _read_products(self, items: list[Any], key_path: KeyPath) -> list[ProductTable]:
         plan, rules = self._base.plan, []
         for rule, item_path in self._read_tables(items, ProductTable, key_path):
             with self._report_errors(item_path):
+                self._check_dropped_products(rule, item_path)
                 check_product_rule(rule, plan, self._time)
                 rules.append(rule)
                 if rule.drop and (count := count_matches(rule, plan.flows, self._time)[0]):
