@@ -46,6 +46,11 @@ def load_cell(directory, column, value, number_format, title=None):
         ("OWLT", 12.5, '_(* #,##0_);_(* (#,##0);_(* "-"_)', "delay", 12.5 * SECOND),
         ("Loss", 0.1, r"0.0\%", "loss", 0.001),
         ("Rate (bit/s)", 2_500_000, '0.0,, "Mbit/s"', "rate", 2_500_000),
+        ("Rate (bit/s)", 2_500_000, '0.0,,"M"', "rate", 2_500_000),
+        ("Rate (bit/s)", 500, '[Red][<1000]0 "bit/s";0 "bit/s"', "rate", 500),
+        ("Start", 60, '"T+"0', "start", 60 * SECOND),
+        ("Start", time(1, 2, 3), 'hh:mm:ss "HRS"', "start", 3723 * SECOND),
+        ("OWLT", 0, '"Yes";"Yes";"No"', "delay", 0),
         ("Duration", time(0, 9, 45), "mm:ss", "end", 585 * SECOND),
         ("Duration", time(9, 45), "[h]:mm", "end", 35_100 * SECOND),
     ],
@@ -59,6 +64,8 @@ def test_cell_has_the_unit_of_its_format(tmp_path, column, value, number_format,
     [
         ("OWLT", 130, r"00\:00", "130 in the format"),
         ("OWLT", 130, '[<60]0 "s";0 "ms"', "130 in the format"),
+        ("Rate (bit/s)", 2000, "0.0,", "2000 in the format"),
+        ("Start", datetime(2030, 3, 4, 4, 55), '"jst" yyyy-mm-dd hh:mm', "JST"),
         ("OWLT", time(12, 30), "h:mm", "'12:30' is not a duration"),
         ("Duration", time(9, 45), "h:mm", "'09:45' is not a duration"),
         ("Start", datetime(2030, 3, 4, 4, 55), 'yyyy-mm-dd hh:mm "JST"', "JST"),
@@ -97,6 +104,17 @@ def test_merged_status_covers_rows_whose_cells_start_with_letters(tmp_path):
     assert len(load_plan_file(tmp_path / "plan.xlsx", PlanOptions(rate=1, delay=0))[0].start) == 1
 
 
+def test_merged_titles_stay_out_of_a_row_of_units(tmp_path):
+    book = openpyxl.Workbook()
+    book.active.append(["From", "To", "Start", "End", "Eb/N0", "C/N0"])
+    book.active.append([None, None, "min", "min"])
+    book.active.append(["a", "b", 1, 2, 3, 4])
+    book.active.merge_cells("A1:A2")
+    book.save(tmp_path / "plan.xlsx")
+    contacts = load_plan_file(tmp_path / "plan.xlsx", PlanOptions(rate=1, delay=0))[0]
+    assert list_rows(contacts) == [("a", "b", 60, 120, 1, 0)]
+
+
 def test_row_beyond_the_formats_width_is_refused(tmp_path):
     path = save_workbook(tmp_path / "plan.xlsx", {"A": [TITLES, ROW]})
     replace_part(path, SHEET_PART, b"</row>", b"<c/>" * 16_385 + b"</row>")
@@ -125,6 +143,20 @@ def test_mapped_title_with_another_time_system_needs_offsets(tmp_path, title):
     assert contacts.epoch == datetime.fromisoformat("2030-03-03T19:55Z").timestamp() * SECOND
 
 
+@pytest.mark.parametrize(
+    ("title", "key"),
+    [("JWST AOS", "start"), ("HST Rise (UTC)", "start"), ("HST Rise", "start (UTC)")],
+)
+def test_mapped_title_may_name_a_spacecraft(tmp_path, title, key):
+    text = f"from,to,{title},duration,rate_bps,delay\na,b,2030-03-04T04:55:00,60,8000,1"
+    assert len(load_plan_text(tmp_path, text, columns=((key, title),)).start) == 1
+
+
+def test_mapped_title_is_no_prefix_of_another(tmp_path):
+    text = "from,to,AOS(s),AOS azimuth,duration,rate_bps,delay\na,b,5,120,60,8000,1"
+    assert list_rows(load_plan_text(tmp_path, text, columns=(("start", "AOS"),)))[0][2] == 5
+
+
 def test_mapping_reads_the_very_column_that_it_names(tmp_path):
     text = "from,to,AOS,AOS (min),duration,Rate (kbps),Rate (bps),delay\na,b,5,2,60,8,100,1"
     columns = (("start", "AOS (min)"), ("rate", "Rate (kbps)"), ("reverse rate", "Rate (bps)"))
@@ -134,7 +166,11 @@ def test_mapping_reads_the_very_column_that_it_names(tmp_path):
 
 @pytest.mark.parametrize(
     ("title", "expected"),
-    [("Cancelled (Y/N)", "c"), ("Scrubbed", "c"), ("Failed?", "c"), ("Pass OK", "b"), ("Flag", "")],
+    [
+        *((title, "c") for title in ("Cancelled (Y/N)", "Scrubbed", "Failed?")),
+        *((title, "b") for title in ("Pass OK", "Down-link booked", "Use")),
+        *((title, "") for title in ("Flag", "Pass/Fail", "Pass aborted", "Not cancelled")),
+    ],
 )
 def test_mapped_flag_follows_its_title(tmp_path, title, expected):
     text = f"{PLAN_TITLES},{title}\na,b,0,60,8000,1,yes\na,c,0,60,8000,1,no"
@@ -162,12 +198,17 @@ def load_delays(directory, titles, cells):
     [
         ("Delay,End delay,Delay unit", "80,30,ms", [0.08, 0.03]),
         ("Delay,End delay,Unit", "80,30,ms", [0.08, 0.03]),
-        ("OWLT (s),End range (km)", "750,225500000", [750, 752.19]),
     ],
 )
 def test_delay_at_the_end_takes_effect_in_its_unit(tmp_path, titles, cells, expected):
     delays = load_delays(tmp_path, titles, cells)
     assert delays == pytest.approx(expected, rel=2e-4, abs=1e-3)
+
+
+def test_end_range_beside_a_delay_is_named_as_ignored(tmp_path):
+    contacts = load_plan_text(tmp_path, f"{PLAN_TITLES},End range (km)\na,b,0,600,8000,0.25,2000")
+    assert contacts.delay.tolist() == [0.25 * SECOND]
+    assert any("'End range (km)' is ignored" in warning for warning in contacts.warnings)
 
 
 def test_bare_delay_beside_one_in_minutes_is_refused(tmp_path):

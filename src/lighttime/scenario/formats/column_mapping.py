@@ -17,7 +17,7 @@ from lighttime.scenario.formats.csv_header import (
 )
 from lighttime.scenario.formats.options import ColumnMapping, describe_option
 from lighttime.scenario.formats.reference_statements import remove_reference_term
-from lighttime.scenario.formats.time_zones import ZONE_NAME, ZoneStatement
+from lighttime.scenario.formats.time_zones import PLAIN_UTC, ZONE_NAME, ZoneStatement
 
 _STATUS_FIELDS: Final = {"status": Field("status", "status")}
 # Readers prefer the columns of each value to that of its key. A mapped key must win instead.
@@ -36,9 +36,9 @@ _EXAMPLE_UNITS: Final = {
     "range": ("km",),
     "probability": ("%",),
 }
-# "MET" and "GET" are elapsed times, and "EST." is an estimate.
+# "MET" and "GET" are elapsed times, "EST." is an estimate, and "JWST AOS" names a spacecraft.
 _OTHER_TIME_SYSTEM: Final = re.compile(
-    rf"\b(?:(?!(?:SET|LAST|TEST|MET|GET|EST\.)){ZONE_NAME}|(?i:local|tai|tdb|gps)\b)"
+    rf"\b(?:(?!SET|LAST|TEST|MET|GET|EST\.|^\w{{4}} ){ZONE_NAME}|(?i:local|tai|tdb|gps)\b)"
 )
 
 
@@ -46,8 +46,9 @@ def _add_zone_statement(header: Header) -> Header:
     """A mapped title that names a time system has the effect of a remark that does."""
     for column in header.columns.values():
         title = remove_reference_term(column.title).replace("_", " ")
-        if column.kind in ("time", "date") and _OTHER_TIME_SYSTEM.search(title):
-            return replace(header, zone_statement=ZoneStatement(header.line, column.title, True))
+        has_utc = PLAIN_UTC.search(title) or PLAIN_UTC.search(column.unit)
+        if column.kind in ("time", "date") and not has_utc and _OTHER_TIME_SYSTEM.search(title):
+            return replace(header, zone_statement=ZoneStatement(header.line, column.title, False))
     return header
 
 

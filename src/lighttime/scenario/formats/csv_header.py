@@ -126,7 +126,8 @@ def _find_mapped_positions(titles: list[str], fields: dict[str, Field]) -> dict[
     positions: dict[int, str] = {}
     for meaning, field in fields.items():
         if letters := extract_letters(field.mapped_title):
-            for names in (titles, [title.rpartition(" ")[0] for title in titles]):
+            parts = (title.rpartition(" ") for title in titles)
+            for names in (titles, [name * _is_unit_row([unit]) for name, _, unit in parts]):
                 if found := [i for i, name in enumerate(names) if extract_letters(name) == letters]:
                     positions |= dict.fromkeys(found, meaning)
                     break

@@ -210,6 +210,8 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
         columns.pop("range", None)
     if "end_delay" in columns:
         columns.pop("end_range", None)
+    elif not has_range and "end_range" in columns:  # a delay may include more than the light time
+        header.other_cells[columns.pop("end_range").position] = []
     defaults = {"link_type": DEFAULT_LINK_TYPE} | ({"loss": "0"} if "loss" in columns else {})
     defaults |= {key: "-1" for key in ("acquisition_time", *_END_MEANINGS) if key in columns}
     if options.rate is not None:

@@ -52,6 +52,8 @@ _FLAG_TITLE: Final = re.compile(
     "(?:is)?(?:(?P<negative>cancell?ed|deleted|disabled)|scheduled|confirmed|booked|active|enabled)"
 )
 _STATUS_TITLE: Final = "status|state|outcome|result|disposition"
+_SUBJECT_WORDS: Final = {"pass", "up", "down"}  # in a title, as in "Down-link pass booked"
+_SELECTION_WORDS: Final = {"use", "used", "include", "included", "keep", "go", "available"}
 _TRUE_WORDS: Final = ("true", "yes", "y", "1", "x")
 _FALSE_WORDS: Final = ("false", "no", "n", "0")
 
@@ -69,13 +71,12 @@ def _classify_title(title: str, vocabulary: StatusVocabulary) -> Status:
     """Return the status that "yes" means under `title`."""
     if flag := _FLAG_TITLE.fullmatch(_normalize_word(title)):
         return Status.ABSENT if flag["negative"] else Status.PRESENT
-    words = set(re.findall(r"[^\W_]+", re.sub(r"\(.*?/.*?\)", "", title.lower())))
-    statuses = {_match_word(word, vocabulary) for word in words}
-    if words & {"not", "no", "non"}:
-        return Status.UNKNOWN
-    if Status.ABSENT in statuses:
-        return Status.ABSENT
-    return Status.PRESENT if Status.PRESENT in statuses else Status.UNKNOWN
+    title = re.sub(r"\(.*?/.*?\)", "", title.lower())  # such as "(Y/N)"
+    words = set(re.findall(r"[^\W_]+", title)) - _SUBJECT_WORDS
+    statuses = {_match_word(word, vocabulary) for word in words} & {Status.PRESENT, Status.ABSENT}
+    statuses |= {Status.PRESENT for _ in words & _SELECTION_WORDS}
+    is_ambiguous = len(statuses) != 1 or "/" in title or words & {"not", "no", "non"}
+    return Status.UNKNOWN if is_ambiguous else statuses.pop() or Status.UNKNOWN
 
 
 def classify_cell(title: str, cell: str, vocabulary: StatusVocabulary) -> Status:

@@ -31,7 +31,7 @@ _MENTION: Final = re.compile(
     rf"|(?i:\btimes(?: \w+){{0,2}}? in\b\W*+(?!{_UTC}|{_UNIT}|{MONTH}|\d)\w+)"
     rf"|\b(?i:all times|times are)(?: are)? (?!{REFERENCE_TERM})[A-Z]\w*\W*$"
 )
-_PLAIN_UTC: Final = re.compile(rf"(?i)\b(?:utc|gmt|zulu)\b(?!{_OFFSET})")
+PLAIN_UTC: Final = re.compile(rf"(?i)\b(?:utc|gmt|zulu)\b(?!{_OFFSET})")
 
 
 class ZoneStatement(NamedTuple):
@@ -46,6 +46,6 @@ def find_zone_statement(lines: list[tuple[int, str]]) -> ZoneStatement | None:
         if match := _DECLARATION.search(line):
             return ZoneStatement(number, match[0], True)
     for number, line in lines:
-        if (match := _MENTION.search(line)) and not _PLAIN_UTC.search(line):
+        if (match := _MENTION.search(line)) and not PLAIN_UTC.search(line):
             return ZoneStatement(number, match[0].rstrip(" \t\n,;|"), False)
     return None

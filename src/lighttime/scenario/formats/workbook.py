@@ -141,9 +141,8 @@ def _list_merged_ranges(path: Path, sheet: Any) -> list[tuple[range, range]]:
 
 
 def _is_data_row(row: list[str]) -> bool:
-    """A row of titles has no cell that starts with a digit, and no two that have one."""
-    cells = [cell for cell in row if re.search(r"\d", cell)]
-    return len(cells) > 1 or (sum(map(bool, row)) > 1 and any(cell[0].isdigit() for cell in cells))
+    """A row of titles has no cell that starts with a number or has a time of day."""
+    return sum(map(bool, row)) > 1 and any(re.search(r"^(T?\+)?\d|\d:\d\d", cell) for cell in row)
 
 
 def _fill_merged_ranges(

@@ -4,28 +4,42 @@ import re
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from functools import lru_cache
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
+
+from lighttime.scenario.formats.csv_header import get_scale
+from lighttime.scenario.formats.time_zones import ZONE_NAME
 
 _MAX_DAY_COUNT: Final = 59  # openpyxl gives the serial numbers 59 and 60 the same date
 # Quoted text, an escaped character, padding, a remark such as a color, or any other character.
 _TOKEN: Final = re.compile(r'"(?P<text>[^"]*)"|\\(?P<escaped>.)|[_*].|\[[^\]]*\]|(?P<code>.)', re.S)
-_ZONE: Final = re.compile(r"[A-Z]{2}.*|(?i:local.*)|[-+]\d\d.*")
+_ZONE: Final = re.compile(rf"\b{ZONE_NAME}|\bLOCAL\b|\w+ TIME\b|[-+]\d\d:?\d\d$")
+
+
+class _Section(NamedTuple):
+    codes: str
+    texts: list[str]  # before, between and after the codes
+
+    def get_unit(self) -> str:
+        """Text before the digits, as in "Day 3", is a label unless it is a unit."""
+        prefix, suffix = self.texts[0].strip(), self.texts[-1].strip()
+        if self.codes and re.search(r"[\w%]", suffix):
+            return suffix
+        is_unit = len(prefix) > 1 and prefix.islower() and get_scale("duration", prefix)
+        return prefix if self.codes and is_unit else ""
 
 
 @lru_cache(maxsize=256)
-def _split_format(number_format: str) -> tuple[str, tuple[str, ...]]:
-    """Return the codes of the first section, and its texts before, between and after them."""
-    codes, texts = "", [""]
+def _split_format(number_format: str) -> list[_Section]:
+    sections = [_Section("", [""])]
     for token in _TOKEN.finditer(number_format):
-        code = token["code"] or ""
+        (codes, texts), code = sections[-1], token["code"] or ""
         if code == ";":
-            break
-        if code.strip() or re.fullmatch(r"(?i)\[[hms]+\]", token[0]):
-            codes += token[0].strip("[]").lower()
-            texts.append("")
+            sections.append(_Section("", [""]))
+        elif code.strip() or re.fullmatch(r"(?i)\[[hms]+\]", token[0]):
+            sections[-1] = _Section(codes + token[0].strip("[]").lower(), [*texts, ""])
         else:
             texts[-1] += token["text"] or token["escaped"] or code
-    return codes, tuple(texts)
+    return sections
 
 
 def _get_value(cell: Any) -> Any:
@@ -41,17 +55,22 @@ def _get_value(cell: Any) -> Any:
 
 def _format_number(value: float, number_format: str) -> str:
     number = Decimal(f"{value:.15g}" if type(value) is float else value)
-    codes, texts = _split_format(number_format)
-    prefix, suffix = (text if re.search(r"[\w%]", text) else "" for text in (texts[0], texts[-1]))
+    sections = _split_format(number_format)
+    (codes, texts), unit = sections[0], sections[0].get_unit()
+    exponent = 3 * (len(codes) - len(codes.rstrip(",")))  # each last comma divides by 1,000
+    if exponent and unit.upper() == " KMGT"[exponent // 3 :][:1]:
+        return f"{number:f}"
+    has_unit_by_value = re.search(r"\[[<>=]", number_format) and any(
+        section.get_unit() != unit for section in sections
+    )
     # No parser of quantities accepts this text, and a column that is ignored may have it.
-    has_unit_by_value = re.search(r"\[[<>=]", number_format) and (prefix or suffix)
-    if has_unit_by_value or re.search(r"[\w:]", "".join(texts[1:-1])):
+    if has_unit_by_value or (exponent and not unit) or re.search(r"[\w:]", "".join(texts[1:-1])):
         return f"{number:f} in the format {number_format}"
     if "%" in codes:
         return f"{(number * 100).normalize():f}%"
-    if suffix:  # as in `0.0,, "Mbit/s"`, where each comma divides by 1,000
-        number = number.scaleb(-3 * (len(codes) - len(codes.rstrip(",")))).normalize()
-    return f"{prefix}{number:f}{suffix}".strip()
+    if not unit:
+        return f"{number:f}"
+    return f"{number.scaleb(-exponent).normalize():f}{' ' * (unit != '%')}{unit}"
 
 
 def format_cell(cell: Any, *, is_typed: bool = True) -> str:
@@ -64,7 +83,7 @@ def format_cell(cell: Any, *, is_typed: bool = True) -> str:
         return _format_number(value, cell.number_format or "")
     if not isinstance(value, date | time | timedelta):
         return " ".join(str("" if value is None else value).splitlines())
-    codes, texts = _split_format(cell.number_format or "")
+    codes, texts = _split_format(cell.number_format or "")[0]
     if isinstance(value, timedelta):
         minutes, rest = divmod(abs(value), timedelta(minutes=1))
         sign = "-" * (value < timedelta())
@@ -73,5 +92,5 @@ def format_cell(cell: Any, *, is_typed: bool = True) -> str:
         text = value.isoformat()
     if is_typed and isinstance(value, time) and re.fullmatch("h+:mm", codes):
         text = text.removesuffix(":00")
-    zone = texts[-1].strip("() ")
-    return f"{text} {zone}" if _ZONE.fullmatch(zone) else text
+    zone = _ZONE.search(" ".join(texts).upper().strip())
+    return f"{text} {zone[0]}" if zone else text
