@@ -204,3 +204,21 @@ def test_error_model_does_not_hide_the_recorded_outage(tune, monkeypatch, error_
     )
     result = tune(scenario, fixed_keys=["*"])
     assert result.validation.has_failed
+
+
+@pytest.mark.parametrize(
+    ("column", "scripted", "flown", "expected"),
+    [
+        ("rate", {"rate": "75 kbit/s"}, {"rate": 50_000}, 50_000),
+        ("delay", {"delay": "7 s"}, {"delay": "9 s"}, 9 * SECOND),
+        ("loss", {"loss": 0.01}, {"loss": 0.1}, 0.1),
+        ("loss", {"loss": 0.4}, {"loss": 0.1}, 0.1),
+    ],
+)
+def test_fault_that_the_run_lacked_hides_no_measurement(column, scripted, flown, expected):
+    fault = {"kind": "change", "link": "orbiter<->station", "end": 9500} | scripted
+    actual = list_passes(*PERIODS, **flown)
+    model, _ = learn_model(build_week(faults=[fault]), build_week(actual_contacts=actual))
+    values = [row[2] for row in list_rows(model.scenario.plan, model.contacts, columns=[column])]
+    assert values == pytest.approx([expected] * len(PERIODS), rel=0.2)
+    assert learn_model(build_week(faults=[fault]))[1] == []

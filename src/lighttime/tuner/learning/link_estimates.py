@@ -24,6 +24,10 @@ MIN_ASSUMED_LOSS: Final = 1e-3
 MIN_TRUNCATED_EVENT_COUNT: Final = 6
 MIN_TIMED_AIRTIME: Final = 500  # nanoseconds per segment; rounding distorts a shorter one's rate
 RATE_RESOLUTION: Final = 0.005  # the relative change of the measured rate that ends a period
+FAULT_TOLERANCE: Final = 0.01  # of a fault's rate or delay, within which a measurement agrees
+# A count of losses contradicts a fault if it differs by this factor and these standard deviations.
+MAX_LOSS_RATIO: Final = 1.5
+LOSS_DEVIATION_COUNT: Final = 5
 
 
 @dataclass(frozen=True)
@@ -68,16 +72,42 @@ def _match_bursts(plan: Plan, processing_delay: int, read_records: RecordReader)
     )
 
 
+def _scale_loss(loss: pl.Expr) -> pl.Expr:
+    """Return the loss of each burst's segments, if `loss` is that of `LOSS_UNIT` bytes."""
+    return 1 - (1 - loss) ** (pl.col("size") / pl.col("segment_count") / LOSS_UNIT).clip(1)
+
+
+def _contradicts_loss(bursts: pl.DataFrame, fault: LinkFault) -> bool:
+    """Return whether `bursts` lost far more or far less than `fault` would have removed.
+
+    A silent burst may be an outage, so both counts are those of bursts with a reception.
+    """
+    loss = _scale_loss(pl.lit(min(fault.loss or 0, 1 - MIN_ASSUMED_LOSS)))
+    events = pl.col("segment_count") / pl.col("burst").clip(fault.burst or 1)
+    silence = loss ** events.clip(1)
+    counts = bursts.filter(pl.col("received") > 0).select(
+        measured=(events * (1 - pl.col("received") / pl.col("size"))).sum(),
+        expected=(events * (loss - silence) / (1 - silence)).sum(),
+    )
+    low, high = sorted(counts.row(0))
+    return bool(high > MAX_LOSS_RATIO * low and high - low > LOSS_DEVIATION_COUNT * high**0.5)
+
+
 def _mark_scripted_values(
     bursts: pl.DataFrame, faults: Sequence[LinkFault], plan_end: int
 ) -> pl.DataFrame:
     """Give `bursts` the loss that `faults` set, and add `has_scripted_` columns for their values.
 
+    A measurement that contradicts a fault is not marked, because the run did not have that fault.
     A fault that lasts for the whole plan is marked nowhere: it is the link's value.
     """
     links, starts, ends = (bursts[name].to_numpy() for name in ("link", "start", "end"))
     losses, lengths = np.zeros(len(bursts)), bursts["burst"].to_numpy().copy()
     marks = {name: np.zeros(len(bursts), np.bool_) for name in ("rate", "delay", "loss")}
+    measured = {
+        "rate": bursts["size"].to_numpy() * (8.0 * SECOND) / (ends - starts).clip(1),
+        "delay": bursts["measured_delay"].to_numpy(),  # NaN without a reception
+    }
     for fault in faults:
         is_partial = fault.start > 0 or fault.end < plan_end
         for link in fault.links:
@@ -86,14 +116,19 @@ def _mark_scripted_values(
                 first + ends[first:last].searchsorted(fault.start, "right"),
                 first + starts[first:last].searchsorted(fault.end),
             )
-            losses[rows] = np.maximum(losses[rows], fault.loss or 0)
-            lengths[rows] = np.maximum(lengths[rows], fault.burst or 1)
-            for name, mark in marks.items():
-                mark[rows] |= is_partial and getattr(fault, name) is not None
-    unit_counts = (bursts["size"] / bursts["segment_count"] / LOSS_UNIT).to_numpy().clip(1)
+            is_on_boundary = (starts[rows] < fault.start) | (ends[rows] > fault.end)
+            for name, column in measured.items():
+                if is_partial and (value := getattr(fault, name)) is not None:
+                    differs = np.abs(column[rows] - value) > FAULT_TOLERANCE * value
+                    marks[name][rows] |= is_on_boundary | ~differs
+            has_loss = is_partial and fault.loss is not None
+            if not (has_loss and _contradicts_loss(bursts[rows], fault)):
+                losses[rows] = np.maximum(losses[rows], fault.loss or 0)
+                lengths[rows] = np.maximum(lengths[rows], fault.burst or 1)
+                marks["loss"][rows] |= has_loss
     return bursts.with_columns(
         *(pl.Series(f"has_scripted_{name}", mark) for name, mark in marks.items()),
-        scripted_loss=1 - (1 - losses) ** unit_counts,
+        scripted_loss=_scale_loss(pl.lit(pl.Series(losses))),
         event_length=lengths,
     )
 
