@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 from msgspec import structs
 
@@ -162,6 +163,27 @@ def test_replanned_pass_keeps_its_recorded_values(convert_scenario, rate):
     base = build_orbiter(PLANNED, actual_contacts=actual)
     option = convert_scenario(apply_changes(base, 500, add_contacts=replanned))
     assert list_actual(option, columns=["rate", "delay"])[1:] == [(8000, 8100, 50_000, 9 * SECOND)]
+
+
+@pytest.mark.parametrize("keys", [{}, {"start": 300}, {"acquisition_time": "10 s"}])
+@pytest.mark.parametrize("is_scripted", [False, True])
+def test_run_keeps_the_values_that_its_release_gave_added_time(tmp_path, keys, is_scripted):
+    """Release 0.5.0 gave added and replanned time the stated values of `add_contacts`."""
+    periods = (400, 450), (8000, 8100), (9000, 9100)
+    slow = list_passes(*periods, rate=50_000)
+    base = build_orbiter(list_passes(*periods), actual_contacts=slow, **keys)
+    option = apply_changes(base, 500, add_contacts=EXTRA + list_passes(periods[1], rate=70_000))
+    rates = np.select(
+        [option.actual.start < time * SECOND - base.start for time in (500, 3000, 8500)],
+        [50_000, 100_000, 70_000],
+        50_000,
+    )
+    option = replace(option, actual=replace(option.actual, rate=rates))
+    if is_scripted:
+        option = replace(option, scripted_changes=(option.branch,), branch=None)
+    rebuilt = rebuild_from_run(option, tmp_path)
+    for scenario in reload_scenario(rebuilt), select_scenario_traffic(rebuilt, None, 2):
+        assert list_actual(scenario, columns=["rate"]) == list_actual(option, columns=["rate"])
 
 
 def test_log_of_the_past_slows_neither_planned_nor_added_passes(convert_scenario):

@@ -1,15 +1,24 @@
 """The scenario of a finished run, for replays with changes."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
 from msgspec import structs
 
 from lighttime.plan.constants import SECOND, UNLIMITED
-from lighttime.plan.model import Flow
+from lighttime.plan.model import ContactTable, Flow
 from lighttime.plan.overrides import get_flow_settings
+from lighttime.scenario.branches import edit_unchanged_scenario
 from lighttime.scenario.change_types import Branch, ResolvedBranch
-from lighttime.scenario.intervals import find_passes, remove_windows, subtract_contacts
+from lighttime.scenario.intervals import (
+    clip_to_windows,
+    find_passes,
+    overlay_contacts,
+    remove_windows,
+    select_rows,
+    subtract_contacts,
+)
 from lighttime.scenario.model import ContactInputs, ErrorModel, LinkFault, Scenario
 from lighttime.scenario.resolve import resolve_contacts
 from lighttime.scenario.run_config import RunConfig
@@ -52,24 +61,55 @@ def _restore_scenario(run_config: RunConfig) -> Scenario:
     )
 
 
+def _edit_branch_contacts(
+    scenario: Scenario, edit: Callable[[ContactTable | None], ContactTable | None]
+) -> Scenario:
+    """Apply `edit` to the actual contacts that precede each branch."""
+
+    def edit_branch(branch: Branch) -> Branch:
+        inputs = structs.replace(branch.inputs, actual=edit(branch.inputs.actual))
+        return structs.replace(branch, inputs=inputs)
+
+    return replace(
+        scenario,
+        scripted_changes=tuple(map(edit_branch, scenario.scripted_changes)),
+        branch=scenario.branch and edit_branch(scenario.branch),
+    )
+
+
+def _record_added_values(scenario: Scenario, actual: ContactTable) -> Scenario:
+    """Record in the scenario's own `actual` the added time that would now get other values."""
+    if not any(branch.change.new_contacts for branch in scenario.list_branches()):
+        return scenario
+    current = (
+        edit_unchanged_scenario(
+            scenario, lambda base: base, lambda branch: structs.replace(branch.change, products=())
+        ).actual
+        or actual
+    )
+    parts, rows = clip_to_windows(actual, current.offsets, current.start, current.end)
+    names = "rate", "delay", "loss", "burst"
+    differs = np.any([getattr(parts, name) != getattr(current, name)[rows] for name in names], 0)
+    if not differs.any():
+        return scenario
+    recorded = select_rows(parts, np.flatnonzero(differs))
+    return _edit_branch_contacts(
+        scenario, lambda table: table and overlay_contacts(table, recorded)
+    )
+
+
 def rebuild_scenario(run_config: RunConfig) -> Scenario:
     """Return a scenario that resolves to `run_config`.
 
-    If the run's release drew other outages from its seed, they become the actual contacts.
+    If the run's release drew other outages from its seed, they become the actual contacts. So
+    do the other values that it gave an added pass.
     """
     scenario, actual = _restore_scenario(run_config), run_config.actual
-    if scenario.actual or not scenario.error_model.has_outages:
+    if scenario.actual:
+        return _record_added_values(scenario, scenario.actual)
+    if not scenario.error_model.has_outages:
         return scenario
     drawn = resolve_contacts(scenario, scenario.seed)[1]
     if not any(len(subtract_contacts(*pair).start) for pair in ((drawn, actual), (actual, drawn))):
         return scenario
-
-    def record_contacts(branch: Branch) -> Branch:
-        return structs.replace(branch, inputs=structs.replace(branch.inputs, actual=actual))
-
-    return replace(
-        scenario,
-        actual=actual,
-        scripted_changes=tuple(map(record_contacts, scenario.scripted_changes)),
-        branch=scenario.branch and record_contacts(scenario.branch),
-    )
+    return _edit_branch_contacts(replace(scenario, actual=actual), lambda _: actual)
