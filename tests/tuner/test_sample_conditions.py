@@ -222,3 +222,13 @@ def test_fault_that_the_run_lacked_hides_no_measurement(column, scripted, flown,
     values = [row[2] for row in list_rows(model.scenario.plan, model.contacts, columns=[column])]
     assert values == pytest.approx([expected] * len(PERIODS), rel=0.2)
     assert learn_model(build_week(faults=[fault]))[1] == []
+
+
+@pytest.mark.parametrize(("outer_loss", "inner_loss"), [(0.02, 0.3), (0.3, 0.02)])
+def test_overlapping_scripted_losses_are_not_learned(outer_loss, inner_loss):
+    fault = {"kind": "change", "link": DOWNLINK}
+    faults = [
+        fault | {"start": 50, "end": 7000, "loss": outer_loss},
+        fault | {"start": 1200, "end": 5700, "loss": inner_loss},
+    ]
+    assert learn_model(build_week(faults=faults))[1] == []

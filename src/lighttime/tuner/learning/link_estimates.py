@@ -83,7 +83,7 @@ def _contradicts_loss(bursts: pl.DataFrame, fault: LinkFault) -> bool:
     A silent burst may be an outage, so both counts are those of bursts with a reception.
     """
     loss = _scale_loss(pl.lit(min(fault.loss or 0, 1 - MIN_ASSUMED_LOSS)))
-    events = pl.col("segment_count") / pl.col("burst").clip(fault.burst or 1)
+    events = pl.col("segment_count") / pl.col("event_length")
     silence = loss ** events.clip(1)
     counts = bursts.filter(pl.col("received") > 0).select(
         measured=(events * (1 - pl.col("received") / pl.col("size"))).sum(),
@@ -108,7 +108,8 @@ def _mark_scripted_values(
         "rate": bursts["size"].to_numpy() * (8.0 * SECOND) / (ends - starts).clip(1),
         "delay": bursts["measured_delay"].to_numpy(),  # NaN without a reception
     }
-    for fault in faults:
+    is_replaced = np.zeros(len(bursts), np.bool_)  # a later fault has set the loss
+    for fault in reversed(faults):
         is_partial = fault.start > 0 or fault.end < plan_end
         for link in fault.links:
             first, last = links.searchsorted([link, link + 1])
@@ -122,10 +123,15 @@ def _mark_scripted_values(
                     differs = np.abs(column[rows] - value) > FAULT_TOLERANCE * value
                     marks[name][rows] |= is_on_boundary | ~differs
             has_loss = is_partial and fault.loss is not None
-            if not (has_loss and _contradicts_loss(bursts[rows], fault)):
-                losses[rows] = np.maximum(losses[rows], fault.loss or 0)
-                lengths[rows] = np.maximum(lengths[rows], fault.burst or 1)
-                marks["loss"][rows] |= has_loss
+            event_lengths = np.maximum(lengths[rows], fault.burst or 1)
+            if has_loss:
+                own_bursts = bursts[rows].with_columns(event_length=event_lengths)
+                is_own = ~(is_replaced[rows] | is_on_boundary)
+                if _contradicts_loss(own_bursts.filter(is_own), fault):
+                    continue
+            losses[rows], lengths[rows] = np.maximum(losses[rows], fault.loss or 0), event_lengths
+            marks["loss"][rows] |= has_loss
+            is_replaced[rows] |= fault.loss is not None
     return bursts.with_columns(
         *(pl.Series(f"has_scripted_{name}", mark) for name, mark in marks.items()),
         scripted_loss=_scale_loss(pl.lit(pl.Series(losses))),
