@@ -7,4 +7,4 @@
 - **Fix:** It scales the longest lifetime of the whole class. The remedy `shorter-lifetime` stops at the deadlines of a class with omitted rows.
 - **Failed attempts:** None.
 - **Cost:** None.
-- **Test:** `tests/tuner/test_duration.py`, `test_relaxed_lifetime_is_not_below_that_of_a_later_row`.
+- **Test:** `tests/tuner/test_duration.py`, `test_relaxed_lifetime_is_not_below_that_of_a_later_row` and `test_shorter_lifetime_is_not_below_a_later_deadline`.

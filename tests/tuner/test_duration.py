@@ -9,10 +9,12 @@ import lighttime
 from lighttime.plan.constants import HOUR
 from lighttime.plan.settings_file import load_settings
 from lighttime.scenario.changes import Change
+from lighttime.tuner.remedies.plan_changes import EXPIRY_GROUP, list_limit_series
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.proposals import DEADLINE_GROUP
 from lighttime.tuner.search.stages import SettingsSearch
 from lighttime.tuner.tuning import prepare_scenario
+from tests.support.pass_plans import measure_scenario
 from tests.support.station_plans import make_product, make_rows
 from tests.support.tuning import create_runner
 
@@ -64,3 +66,19 @@ def test_export_has_the_lifetimes_of_later_rows(tune, tmp_path, target):
 def test_relaxed_lifetime_is_not_below_that_of_a_later_row(tune, tmp_path):
     tune(build_scenario(("30 min", "101 h"), first_deadline=None), duration="1h")
     assert load_settings(tmp_path / "relaxed.toml").flows["images"].lifetime >= 101 * HOUR
+
+
+def test_shorter_lifetime_is_not_below_a_later_deadline():
+    """The source hears no node, so only expiry frees its store for the second product."""
+    contacts = [make_rows("orbiter", "moc", hour, hour + 0.1)[0] for hour in (1, 3, 30)]
+    products = [
+        make_product("images", hours, "60 kB", deadline) | {"lifetime": "101 h"}
+        for hours, deadline in ((0, "4 h"), (2, "4 h"), (8, "50 h"))
+    ]
+    nodes = [{"name": "orbiter", "storage": "100 kB"}, {"name": "moc"}]
+    uncut = lighttime.build_scenario(contacts, submissions=products, nodes=nodes, end="100 h")
+    scenario = prepare_scenario(uncut, "5h", "tune")
+    series = list_limit_series(scenario.plan, [measure_scenario(scenario)], None, uncut.plan)
+    (steps,) = (steps for steps in series if steps[0].group == EXPIRY_GROUP)
+    settings = load_settings(assignments=steps[-1].assignments)
+    assert settings.flows["images"].lifetime == 50 * HOUR
