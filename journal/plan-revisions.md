@@ -33,6 +33,11 @@ update with the same contacts then cost a product in 4 of 172 fully deliverable 
 A quota takes whole ranges, so the past may strand one that the nodes would divide. Rounding to the nearest range instead cost a product
 in 3 of the 172, and was not kept.
 
+Each revision then booked a window's airtime anew, and a reserved transfer counted as sent even without airtime. Three unchanged updates cost
+5 of 20 products ([still 1](bugs/open-repeated-unchanged-updates-lose-products.md)). The revisions now share the bookings. Unchanged updates near the
+start of passes cost products in 3 of 221 deliverable plans; the test that found it had counted 5 of 199, and 1 in 0.5.0. Leaving a
+transfer in progress at its sender cured that case, but cost products in 5 of the 221, and was not kept.
+
 The stored traffic first had one row per submission. An independent test (`revision-expands-submissions`) measured 4.8 GB for 60 million,
 against 0.38 GB in 0.5.0. Above 100,000, neighboring submissions now share a row.
 

@@ -5,3 +5,5 @@
   previous revision takes after the update. The past then counts 32 MB as delivered through a pass of 22.5 MB.
 - **Found by:** an independent test, inputs part.
 - **Expected failure:** `test_updates_during_a_pass_deliver_every_product` in `tests/solvers/test_repeated_updates.py`.
+- **Partly fixed:** The revisions share their bookings, and the case loses 1 product instead of 5. A revision still takes the airtime of a
+  transfer in progress for free. [plan-revisions](../plan-revisions.md) has the attempts.

@@ -136,10 +136,15 @@ def test_ledger_and_input_of_a_rehearsal_have_its_commands(testbed, host_count):
         assert lighttime.open_run(directory).read_commands() == commands
     log_path.unlink()
     first_path = min((archive / "ledger").iterdir())
-    for damage in (lambda: first_path.write_bytes(first_path.read_bytes()[1:]), first_path.unlink):
+    data = bytearray(first_path.read_bytes())
+    data[100] ^= 1
+    for damage in (lambda: first_path.write_bytes(data), first_path.unlink):
         damage()
-        with pytest.raises(InputError, match="has the run's commands, and is damaged or missing"):
+        message = "has the run's commands, and is damaged or missing"
+        with pytest.raises(InputError, match=message):
             load_scenario_or_run(archive)
+        with pytest.raises(InputError, match=message):
+            lighttime.write_rehearsal(archive, testbed.directory / "refused")
 
 
 def test_export_has_the_changes_that_only_the_hosts_have_or_is_refused(testbed):

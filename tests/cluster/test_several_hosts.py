@@ -77,7 +77,8 @@ def test_the_digest_survives_a_daemon_restart_and_bad_clients(
 
 
 def is_drained(status):
-    has_traffic_ended = status.plan_time_s > status.traffic_end_s
+    """A source's `stored_bytes` omits its last submissions until its next pass, within 1,800 s."""
+    has_traffic_ended = status.plan_time_s > status.traffic_end_s + 1800
     return has_traffic_ended and not any(node.stored_bytes for node in status.nodes)
 
 
@@ -110,13 +111,11 @@ def test_power_loss_with_lost_stores_and_then_a_lost_host_lose_no_bundle(
         bundle = receiver.receive(TIMEOUT_S)
         assert bundle.payload == payload
         receiver.acknowledge(bundle)
-    # The hosts are read in turn, so one status can miss bundles that move between two of them.
-    time_s = wait_for_status(run_directory, "running", is_drained).plan_time_s + 3600
-    wait_for_status(run_directory, "running", lambda s: is_drained(s) and s.plan_time_s > time_s)
+    wait_for_status(run_directory, "running", is_drained)
     launcher.process.terminate()
     launcher.wait_for_exit()
     bundles = read_summary(run_directory)["bundles"]
-    assert bundles["delivered"] == bundles["accepted"] == 221 - bundles["refused"]
+    assert bundles["delivered"] == bundles["accepted"] == 221 - bundles["refused"], bundles
     assert {node.host for node in wait_for_status(run_directory, "stopped").nodes} <= set(daemons)
 
     # When that host returns, it learns from the others that its epoch is over.

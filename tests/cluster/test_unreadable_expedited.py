@@ -11,9 +11,20 @@ from tests.cluster.test_unreadable_payloads import FAIL_READS, UNREADABLE
 from tests.support.cluster import TIMEOUT_S
 from tests.support.live_run import LiveRun, make_chain_scenario
 
+FAILED_AUDIT = pytest.mark.xfail(strict=True, reason="unreadable-payload-discarded.md, Cost")
 
-@pytest.mark.parametrize("priority", ["normal", "expedited"])
-def test_intact_bundle_passes_an_unreadable_one(testbed, customize_python, priority):
+
+@pytest.mark.parametrize(
+    ("priority", "later_priority"),
+    [
+        ("normal", "normal"),
+        ("expedited", "normal"),
+        pytest.param("expedited", "bulk", marks=FAILED_AUDIT),
+    ],
+)
+def test_intact_bundle_passes_an_unreadable_one(
+    testbed, customize_python, priority, later_priority
+):
     customize_python(FAIL_READS)
     run = LiveRun(testbed, make_chain_scenario(), 1000, [])
     with Client(run.directory) as client:
@@ -24,7 +35,7 @@ def test_intact_bundle_passes_an_unreadable_one(testbed, customize_python, prior
     payloads, received = [bytes([index]) * len(UNREADABLE) for index in range(3)], []
     with Client(run.directory) as client, client.open_receiver("earth") as receiver:
         for payload in payloads:  # the first can leave before the refusal arrives
-            client.submit("relay", "earth", payload)
+            client.submit("relay", "earth", payload, priority=later_priority)
             receiver.acknowledge(bundle := receiver.receive(TIMEOUT_S))
             received.append(bundle.payload)
     run.stop()

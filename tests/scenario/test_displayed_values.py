@@ -169,7 +169,10 @@ def test_mapping_reads_the_very_column_that_it_names(tmp_path):
     [
         *((title, "c") for title in ("Cancelled (Y/N)", "Scrubbed", "Failed?")),
         *((title, "b") for title in ("Pass OK", "Down-link booked", "Use")),
-        *((title, "") for title in ("Flag", "Pass/Fail", "Pass aborted", "Not cancelled")),
+        *(
+            (title, "")
+            for title in ("Flag", "Pass/Fail", "Pass or fail", "Pass aborted", "Not cancelled")
+        ),
     ],
 )
 def test_mapped_flag_follows_its_title(tmp_path, title, expected):

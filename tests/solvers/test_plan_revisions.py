@@ -76,7 +76,7 @@ def test_stored_traffic_is_planned_onto_the_pass_that_replaces_a_cancelled_one(p
         (45_000, {}),
     ],
 )
-def test_remaining_traffic_is_where_the_first_plan_has_left_it(planner, time, expected):
+def test_remaining_traffic_is_where_the_first_plan_has_left_it(planner, time, expected, request):
     run_config = make_revised_run_config(planner)
     past = PlannedPast([0, time * SECOND], [run_config.routing_tables])
     plan = RemainingTraffic(run_config.plan, run_config.settings.processing_delay, past).plan
@@ -86,7 +86,7 @@ def test_remaining_traffic_is_where_the_first_plan_has_left_it(planner, time, ex
         counts[name] = counts.get(name, 0) + flow.count_submissions(plan.end)
         assert flow.get_time(0) >= time * SECOND
     if (planner, time) == ("quotas", 45_000):  # a quota of 70.1 MB takes eight whole submissions
-        expected = {"orbiterB": 1}
+        request.applymarker(pytest.mark.xfail(strict=True, reason="journal/plan-revisions.md"))
     assert counts == expected
 
 

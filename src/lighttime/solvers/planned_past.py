@@ -14,7 +14,7 @@ from msgspec import structs
 from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER
 from lighttime.plan.model import Endpoint, Flow, IntArray, Plan, SubmissionList
 from lighttime.plan.submissions import attach_submissions
-from lighttime.protocol.routing.graph import WINDOW_OFFSET
+from lighttime.protocol.routing.graph import LINK, WINDOW_OFFSET
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.quotas import QuotaTable
 from lighttime.protocol.routing.reservations import Reservation, load_reservations
@@ -60,13 +60,19 @@ class _Revision:
     """Forwards ranges as the nodes would under `tables`, in transfers that start before `end`."""
 
     def __init__(
-        self, plan: Plan, tables: dict[str, IntArray], processing_delay: int, end: int
+        self,
+        plan: Plan,
+        tables: dict[str, IntArray],
+        processing_delay: int,
+        end: int,
+        airtimes: dict[tuple[int, int], int],
     ) -> None:
+        """`airtimes` has what earlier ranges take in any revision, by a window's link and start."""
         self.end = end
         self._plan, self._tables = plan, tables
         self._search = RouteSearch(tables, processing_delay)
         self._policies = PolicyRestrictions(plan, self._search)
-        self._airtimes: dict[int, int] = defaultdict(int)  # that earlier ranges take, by window
+        self._airtimes = airtimes
         self._quotas: dict[int, QuotaTable] = {}  # by node
         self._reservations: dict[int, dict[tuple[int, int, int], Reservation]] = {}  # by node
         quotas = tables.get("quotas", np.empty((2, 0), np.int64))
@@ -79,19 +85,11 @@ class _Revision:
             self._quotas[node] = QuotaTable(self._tables.get("quotas"), node, self._search)
             self._reservations[node] = load_reservations(self._tables.get("reservations"), node)
         if reservation := self._reservations[node].get((item.stream, item.first, item.depth)):
-            return self._follow_reservation(item, reservation)
+            time = max(item.time, reservation.release_time)
+            return self._send_to_neighbor(item, reservation.next_hop, time)
         if flow.priority != EXPEDITED and (node, flow.destination.node) in self._quota_pairs:
             return self._follow_quota(item, flow)
         return self._follow_cheapest_route(item, flow)
-
-    def _follow_reservation(self, item: _Range, reservation: Reservation) -> _Hop | None:
-        receiver = reservation.next_hop
-        hop = self._send_to_neighbor(item, receiver, max(item.time, reservation.release_time))
-        if hop is None and reservation.due_time < self.end:
-            return _Hop(
-                receiver, self._search.find_route(item.node, receiver, reservation.due_time)[0]
-            )
-        return hop
 
     def _follow_quota(self, item: _Range, flow: Flow) -> _Hop | None:
         for quota in reversed(self._quotas[item.node].list_quotas(0, flow.destination.node)):
@@ -142,14 +140,18 @@ class _Revision:
         return None
 
     def _find_departure(self, index: int, time: int) -> int:
-        return max(time, int(self._search.tables.starts[index]) + self._airtimes[index])
+        key = self._get_window_key(index)
+        return max(time, key[1] + self._airtimes[key])
+
+    def _get_window_key(self, index: int) -> tuple[int, int]:
+        return self._search.windows.item(LINK, index), int(self._search.tables.starts[index])
 
     def _book_window(self, index: int, time: int, size: int) -> tuple[_Hop, int]:
         """Return the hop, and the part of `size` that does not fit before the window's end."""
         window, departure = GraphWindow(self._search, index), self._find_departure(index, time)
         airtime = int(size * window.byte_time)
         excess = max(0, departure + airtime - window.end)
-        self._airtimes[index] += airtime - excess
+        self._airtimes[self._get_window_key(index)] += airtime - excess
         hop = _Hop(window.receiver, departure + airtime - excess + window.latency)
         return hop, excess and int(excess / window.byte_time)
 
@@ -177,8 +179,9 @@ def _list_ranges(plan: Plan, time: int) -> list[_Range]:
 
 def _locate_ranges(plan: Plan, processing_delay: int, past: PlannedPast) -> list[_Range]:
     """Return the ranges that are still on their way when the new revision begins."""
+    airtimes: dict[tuple[int, int], int] = defaultdict(int)
     revisions = [
-        _Revision(plan, tables, processing_delay, end)
+        _Revision(plan, tables, processing_delay, end, airtimes)
         for tables, end in zip(past.tables, past.times[1:], strict=True)
     ]
     located = []

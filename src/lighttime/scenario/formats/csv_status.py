@@ -75,7 +75,7 @@ def _classify_title(title: str, vocabulary: StatusVocabulary) -> Status:
     words = set(re.findall(r"[^\W_]+", title)) - _SUBJECT_WORDS
     statuses = {_match_word(word, vocabulary) for word in words} & {Status.PRESENT, Status.ABSENT}
     statuses |= {Status.PRESENT for _ in words & _SELECTION_WORDS}
-    is_ambiguous = len(statuses) != 1 or "/" in title or words & {"not", "no", "non"}
+    is_ambiguous = len(statuses) != 1 or "/" in title or words & {"not", "no", "non", "or"}
     return Status.UNKNOWN if is_ambiguous else statuses.pop() or Status.UNKNOWN
 
 
