@@ -1,0 +1,35 @@
+# Open: a transient error or a slow peer counts as a permanent failure
+
+Found by an independent test of aabbd0fe, stalls and operator parts. No fix has been attempted.
+
+## `stalls-failed-fork-fails-run`
+
+- **Symptom:** A few seconds of EAGAIN from `fork` on a host with only mirrors fail the whole run.
+- **Cause:** Neither `serve_mirrors` nor `Supervisor._fork_children` catches the error.
+- **Expected failure:** `test_mirror_server_survives_a_failed_fork` in `tests/emulator/test_open_fault_bugs.py`.
+
+## `stalls-paused-receiver-disconnected`, `stalls-stalling-mirror-restarts-copy`
+
+- **Symptom:** A receiver that is paused for over 10 s during a large reply is disconnected. A mirror whose disk stalls as long starts its
+  copy again.
+- **Cause:** `set_unacknowledged_timeout` sets `TCP_USER_TIMEOUT`, which Linux also applies to the zero window of a live peer.
+- **Expected failure:** `test_peer_that_acknowledges_but_does_not_read_stays_connected` in `tests/transport/test_open_timeout_bugs.py`.
+
+## `stalls-transient-error-rejects-checkpoint`
+
+- **Symptom:** ENOMEM while a checkpoint is read deletes it, so an unpaced run can restart from plan time 0.
+- **Cause:** `NodeCheckpoints._read_content` takes every `OSError` for corruption.
+- **Expected failure:** `test_transient_read_error_keeps_a_valid_checkpoint` in `tests/emulator/test_open_fault_bugs.py`.
+
+## `operator-new-key-stalls-surviving-nodes`
+
+- **Symptom:** After the daemons restart with a new key, the run stalls with "the cluster keys differ" if a killed daemon's processes
+  survived.
+- **Cause:** `RunRegistry.rejoin_runs` adopts a supervisor that has the previous key, and `_is_same_key` compares equal paths as equal keys.
+- **Expected failure:** `test_daemon_with_a_new_key_replaces_the_supervisor_with_the_old_one` in `tests/cluster/test_open_fault_bugs.py`.
+
+## `stalls-deleted-logs-fail-collection`
+
+- **Symptom:** If `RUN/logs` is deleted during a run, the collection fails, and the run needs `resume`.
+- **Cause:** `export_results` lists that directory to delete the empty logs.
+- **Expected failure:** `test_results_are_exported_after_the_logs_were_deleted` in `tests/cluster/test_open_fault_bugs.py`.
