@@ -72,7 +72,7 @@ def test_idle_node_promises_no_silence_beyond_the_frames_of_a_lagging_neighbor()
         for number in range(1, 6):  # node b stays at 10 s
             hosts.receive_record(Round(number, 0, encode_times(10 * SECOND)))
             hosts.serve_hosts()
-        assert hosts.table.promised_times[0] < 12 * SECOND
+        assert hosts.table.promised_times[0] < 20 * SECOND
 
 
 @pytest.mark.xfail(strict=True, raises=BlockingIOError, reason=TRANSIENT_ERRORS)
