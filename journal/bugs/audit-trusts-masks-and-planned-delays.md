@@ -14,3 +14,6 @@
   from before the fix of [antennas and plan updates](antennas-and-plan-updates.md) that exceeded an antenna now fails a new audit.
 - **Test:** `tests/analysis/test_audit_link_masks.py`, `test_audit_finds_two_signals_that_arrive_at_one_antenna_after_a_change_of_delay` in
   `tests/scenario/test_antenna_updates.py`, and `test_verdict_counts_each_kill_in_one_downtime` in `tests/emulator/test_downtime.py`.
+- **Regression:** A reception started at the delay of its first segment's end, so a delay that fell within that segment failed a sound run
+  (an independent test, `delay-step-fails-antenna-audit`). It now takes the greater of that and the delay at its start.
+  Test: `test_delay_that_falls_during_the_first_segment_is_no_conflict`.

@@ -10,7 +10,7 @@
   backup from while a receiver was open is undetected if that receiver is killed and the backup is restored in place, as is a snapshot.
 - **Failed attempt:** The identity was the ctime of a file that never changed. An independent test showed that `cp -al` and `chown` then
   disabled the original (`backup-disables-original`), and that an incremental restore was undetected (`incremental-restore-repeats`). It is
-  now the birth time of a file that each receiver replaces.
+  now the birth time of a directory that each receiver replaces. As a file, a backup's hard link preserved it (`hard-link-restore-repeats`).
 - **Cost:** Ten more syncs per receiver of an ended run. After a move to another file system, `recv` refuses an ended run's remaining bundles until that marker is deleted.
 - **Test:** `test_backup_from_during_the_collection_serves_no_receiver` in `tests/cluster/test_collection.py`;
   `test_copy_of_an_ended_run_serves_no_receiver` in `tests/client/test_ended_stores.py`; `tests/client/test_ended_run_backups.py`.

@@ -9,3 +9,5 @@
 - **Cost:** One more short message and one unsynced write per commit and mirror.
 - **Test:** `tests/cluster/test_witnessed_rollbacks.py`: `test_relisted_host_keeps_its_last_commit`; `tests/emulator/test_mirror_quorum.py`:
   `test_last_commit_of_a_mirror_is_not_overwritten`; the model's rule "store's sync".
+- **Gap:** After `stop` had detected a rollback, `audit` and `report` passed on the downloaded ledgers (an independent test,
+  `audit-passes-after-detected-rollback`). They are now deleted; the hosts keep theirs. Test: `test_audit_asks_an_omitted_host`.

@@ -16,3 +16,6 @@
 - **Cost:** One sync when a receiver opens, and a second connection if the previous one did not close. A successor on another machine waits up to 6 s
   after a kill or a restart. `Hello`, `EndCall` and `Failure` have further optional fields; the protocol's version stays 3.
 - **Test:** `tests/client/test_interrupted_receivers.py`.
+- **Regression:** Bundles expired while a successor waited for a reservation, which after a restart may be that of a closed receiver (an
+  independent test, `closed-receiver-reserves-endpoint`). Its refused requests now keep them. The wait of up to 6 s remains.
+  Test: `test_bundle_does_not_expire_while_a_successor_waits_for_a_reservation`.

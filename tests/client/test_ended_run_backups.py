@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import subprocess
 
 import pytest
 
@@ -39,10 +38,17 @@ def receive_files(tmp_path_factory, capsys):
 
 
 def test_original_serves_receivers_after_a_hard_link_backup(directory, receive_files, tmp_path):
-    if not int(subprocess.check_output(["stat", "--format=%W", directory])):
-        pytest.skip("the file system has no birth times")
     shutil.copytree(directory, tmp_path / "backup", copy_function=os.link)
     assert receive_files(directory) == CONTENTS
+
+
+def test_restore_from_hard_links_repeats_no_bundle(directory, receive_files, tmp_path):
+    backup = shutil.copytree(directory, tmp_path / "backup", copy_function=os.link)
+    assert receive_files(directory) == CONTENTS
+    for path in directory.iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.copytree(backup, directory, copy_function=os.link, dirs_exist_ok=True)
+    assert receive_files(directory) == {}
 
 
 def test_incremental_restore_repeats_no_bundle(directory, receive_files, tmp_path):
@@ -51,10 +57,12 @@ def test_incremental_restore_repeats_no_bundle(directory, receive_files, tmp_pat
     for path in sorted(directory.rglob("*"), reverse=True):  # the rules of `rsync -a --delete`
         if not (backup / path.relative_to(directory)).exists():
             path.rmdir() if path.is_dir() else path.unlink()
-    for path in backup.rglob("*"):
+    for path in sorted(backup.rglob("*")):
         target = directory / path.relative_to(backup)
         is_unchanged = target.exists() and target.stat().st_mtime_ns == path.stat().st_mtime_ns
-        if path.is_file() and not is_unchanged:
+        if path.is_dir():
+            target.mkdir(exist_ok=True)
+        elif not is_unchanged:
             shutil.copy2(path, target)
     assert receive_files(directory) == {}
 
@@ -62,7 +70,7 @@ def test_incremental_restore_repeats_no_bundle(directory, receive_files, tmp_pat
 @pytest.mark.xfail(strict=True, reason="each directory without a record claims to be the original")
 def test_copy_of_a_run_of_an_earlier_release_repeats_no_bundle(directory, receive_files, tmp_path):
     for path in directory.glob("control/acknowledged.*"):  # releases up to 0.5.0 write none
-        path.unlink()
+        path.rmdir() if path.is_dir() else path.unlink()
     backup = shutil.copytree(directory, tmp_path / "backup")
     assert receive_files(directory) == CONTENTS
     assert receive_files(backup) == {}

@@ -106,6 +106,19 @@ def test_closed_receiver_does_not_delay_one_on_another_machine(run, monkeypatch,
         assert client.open_receiver("earth").receive().number == 1
 
 
+def test_bundle_does_not_expire_while_a_successor_waits_for_a_reservation(tmp_path, monkeypatch):
+    with start_live_run(tmp_path, make_chain_scenario(), speed=1) as run:
+        with Client(run.directory) as client:
+            client.open_receiver("earth").close()
+            client.submit("earth", "earth:2", b"it makes the close durable")
+        run.kill_node("earth")
+        simulate_other_machine(monkeypatch, tmp_path)
+        with Client(run.directory) as client:
+            client.submit("earth", "earth", b"payload", lifetime=MAX_IDLE_CHECKS - 1)
+            bundles = client.open_receiver("earth").receive_many(1, 1)
+            assert [bundle.payload for bundle in bundles] == [b"payload"]
+
+
 def test_killed_receiver_does_not_delay_its_successor(run, monkeypatch):
     context = multiprocessing.get_context("fork")
     has_received = context.Event()

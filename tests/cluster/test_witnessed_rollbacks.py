@@ -70,6 +70,7 @@ def test_audit_asks_an_omitted_host(cluster, testbed):
     continue_on(cluster, "a")
     cluster.start_daemons("b")
     assert "have diverged" in testbed.run_command("stop", "run", expected_status=1)
+    assert "AUDIT FAILED" in testbed.run_command("audit", "run", expected_status=1)
     assert not (cluster.run_directory / "summary.json").exists()
     assert has_late_bundle(cluster, "b")
 

@@ -73,6 +73,22 @@ def test_audit_finds_two_signals_that_arrive_at_one_antenna_after_a_change_of_de
     assert [violation.check for violation in violations] == ["link.antennas"]
 
 
+def test_delay_that_falls_during_the_first_segment_is_no_conflict():
+    flows = [
+        make_flow("mars", "station", size=10_000, interval=0.01, count=3000),
+        make_flow("probe", "station", size=5000, count=1),
+    ]
+    run_config = make_run_config(
+        [("mars", "station", 100, 200, 1e6, 100), ("probe", "station", 260, 400, 2000, 40)],
+        flows,
+        antennas={"station": 1},
+        faults=[make_fault("probe", "station", start=262, delay=39)],
+        payload_mode="virtual",
+        end=800,
+    )
+    assert audit_ledgers(run_config, RecordedRun(run_config).ledgers).violations == []
+
+
 def test_late_signal_is_received_while_the_antenna_is_free():
     contacts = [("mars", "station", 0, 390, 1e5, 600), MOON_PASS]
     faults = [make_fault("mars", "station", delay=900)]

@@ -34,7 +34,8 @@ class _Record(msgspec.Struct, frozen=True):
     """It is outside RUN/acknowledged, so it outlasts a deletion. Releases up to 0.5.0 have none."""
 
     directory_id: str = ""  # the inode of the run directory, and the birth time of the stamp
-    # Each update replaces the stamp, so a restore must create the earlier one again.
+    # Each update replaces the stamp, so a restore must create the earlier one again. It is a
+    # directory, since a backup's hard link would preserve a file.
     stamp_name: str = _STAMP_PREFIX
     file_names: frozenset[str] = frozenset()  # each is recorded before its first acknowledgement
     is_copy: bool = False  # the marker has been written
@@ -122,13 +123,13 @@ class Acknowledgements:
             _write_file(self.marker_path, b"another run directory may have served receivers\n")
         is_marked = record.is_copy or self.marker_path.exists()
         name = f"{_STAMP_PREFIX}{secrets.token_hex(8)}"
-        _write_file(self._record_path.with_name(name), b"this file identifies the run directory\n")
+        create_directory(self._record_path.with_name(name))
         directory_id = self._read_directory_id(name)
         updated = replace(record, directory_id=directory_id, stamp_name=name, is_copy=is_marked)
         self._write_record(record, updated)
         for path in self._record_path.parent.glob(f"{_STAMP_PREFIX}*"):
             if path.name != name:
-                path.unlink()
+                path.rmdir()
         sync_path(self._record_path.parent)
         return updated
 

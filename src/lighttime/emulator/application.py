@@ -121,16 +121,15 @@ class ApplicationPort(MailboxReader):
         key = (kind, service)
         if self._owners.get(key) is not owner:
             if self.check_mailbox_access(kind, service, owner) is not None:
+                if kind == "bundles" and key in self._reservation_counts:  # `owner` waits for it
+                    self._activate_service(service)
                 return False
             self._owners[key] = owner
             self._reservation_counts.pop(key, 0)
             self._closed_mailboxes.discard(key)
             self._store_receiver(kind, service, owner.identity)
         if kind == "bundles":
-            self._idle_counts[service] = 0
-            self._store_active_services()
-            self._store_downtime_service(service)
-            self._schedule_idle_check()
+            self._activate_service(service)
         return True
 
     def check_mailbox_access(
@@ -243,6 +242,12 @@ class ApplicationPort(MailboxReader):
             self._observed_arrival_count = count
             for callback in self.arrival_callbacks:
                 callback()
+
+    def _activate_service(self, service: int) -> None:
+        self._idle_counts[service] = 0
+        self._store_active_services()
+        self._store_downtime_service(service)
+        self._schedule_idle_check()
 
     def _deactivate_service(self, service: int) -> None:
         """Let bundles for a released mailbox expire, unless a waiting session locks it."""

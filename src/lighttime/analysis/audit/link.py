@@ -164,9 +164,12 @@ def _check_schedule(shard: Shard, schedule: Schedule) -> None:
     )
     check_antennas(shard, uses[last.is_found], schedule.wired_links, "antenna_events")
     if _has_unplanned_delays(shard, schedule):
-        delays = received.arrival - received.end
+        # A segment has the delay at its end. If that has fallen, its start arrives no earlier.
+        starts = received.first_start
+        initial = find_contacts(shard.run_config.actual, received.link, starts, starts)
+        delays = np.maximum(received.arrival - received.end, initial.delay * initial.is_found)
         uses.set_columns(
-            start=np.concatenate([bursts.start, received.first_start + delays]),
+            start=np.concatenate([bursts.start, np.minimum(starts + delays, received.arrival)]),
             end=np.concatenate([bursts.end, received.arrival]),
         )
         check_antennas(shard, uses[last.is_found], schedule.wired_links, "actual_antenna_events")

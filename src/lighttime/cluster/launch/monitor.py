@@ -3,6 +3,7 @@
 import contextlib
 import math
 import secrets
+import shutil
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -462,6 +463,7 @@ class Monitor:
                     return False
                 raise RunError(f"cannot collect the results: {damage}")
             if rollback:
+                shutil.rmtree(directory / "ledger")  # they would pass `audit`; the hosts keep them
                 key = read_key(Path(manifest.key_file))
                 record_rollback(manifest.layout.hosts, key, self._run_id, rollback)
                 raise RunError(rollback)
