@@ -133,17 +133,20 @@ def test_captures_of_an_earlier_host_are_collected(testbed, is_retired):
     assert {stat.S_IMODE(mode), stat.S_IMODE(directory.stat().st_mode)} == {0o700}
 
 
-def test_host_that_is_not_collected_keeps_its_captures(testbed, monkeypatch, capsys):
-    def fail_on_host_a(host, directory, nodes, collect=RemoteHost.collect_earlier_files):
+@pytest.mark.parametrize("method", ["collect_earlier_files", "get_commit_extents"])
+def test_host_that_is_not_collected_keeps_its_captures(testbed, monkeypatch, capsys, method):
+    send_request = getattr(RemoteHost, method)
+
+    def fail_on_host_a(host, *arguments):
         if host.entry.name == "a":
             raise ConnectionResetError
-        collect(host, directory, nodes)
+        return send_request(host, *arguments)
 
     testbed.failover_timeout = "3 s"
     cluster, path = start_captured_run(testbed, "ab")
     remove_host_a(cluster, is_retired=False)
     cluster.start_daemons("a")
-    monkeypatch.setattr(RemoteHost, "collect_earlier_files", fail_on_host_a)
+    monkeypatch.setattr(RemoteHost, method, fail_on_host_a)
     status, output = capture_command(capsys, "stop", cluster.run_directory)
     assert (status, f"remain there, in {path.parents[1]}" in output) == (0, True)
     assert path.exists()

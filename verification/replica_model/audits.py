@@ -33,7 +33,7 @@ def _list_serving_layouts(cluster: Cluster) -> list[Layout]:
 
 
 def _is_audit_refused(cluster: Cluster, layout: Layout) -> bool:
-    """The steps of `rollback_checks.describe_closed_stores`."""
+    """The steps of `rollback_checks.compare_closed_stores`."""
     holders = _list_holders(cluster, layout)
     witnesses = {name: item.get_commit_extents(layout.epoch) for name, item in holders.items()}
     histories = commit_extents.select_store_histories(layout, witnesses)

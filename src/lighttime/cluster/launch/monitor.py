@@ -25,7 +25,7 @@ from lighttime.cluster.launch.failover_follower import (
     record_failover,
 )
 from lighttime.cluster.launch.provisioning import confirm_for_daemons, deploy_run
-from lighttime.cluster.launch.rollback_checks import describe_closed_stores, record_rollback
+from lighttime.cluster.launch.rollback_checks import compare_closed_stores, record_rollback
 from lighttime.cluster.launch.run_daemons import record_host_directories
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
 from lighttime.cluster.launch.voters import Voters
@@ -442,8 +442,11 @@ class Monitor:
                 return False
             try:
                 # It is read first, since the export then shows that the stores were intact.
-                rollback = describe_closed_stores(manifest)
+                rollback, silent_names = compare_closed_stores(manifest)
                 names = retry_on_full_disk(directory, lambda: self._transfer_results(directory))
+                if silent_names and not rollback:  # one may have returned during the download
+                    rollback, still_silent_names = compare_closed_stores(manifest)
+                    silent_names &= still_silent_names
             except (OSError, RunError) as error:
                 self._export_failure_count += isinstance(error, RunError)
                 can_retry = self._export_failure_count < _MAX_EXPORT_FAILURE_COUNT
@@ -468,7 +471,10 @@ class Monitor:
                 record_rollback(manifest.layout.hosts, key, self._run_id, rollback)
                 raise RunError(rollback)
             plan_time = min(node.plan_time for node in nodes)
-            names += collect_removed_hosts(directory, read_manifest(directory))
+            # A host that was not compared keeps its files: they may have the only copy of a commit.
+            names += sorted(
+                {*collect_removed_hosts(directory, read_manifest(directory)), *silent_names}
+            )
             update_manifest(
                 self._run_directory,
                 run_id=self._run_id,

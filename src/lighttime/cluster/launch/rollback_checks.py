@@ -50,15 +50,15 @@ def record_rollback(hosts: Iterable[HostEntry], key: bytes, run_id: str, reason:
     return bool(_ask_hosts(hosts, key, run_id, lambda host: host.record_rollback(reason)))
 
 
-def describe_closed_stores(manifest: Manifest) -> str:
-    """Say which confirmed commit the closed stores lack, or return "".
+def compare_closed_stores(manifest: Manifest) -> tuple[str, set[str]]:
+    """Return which confirmed commit the closed stores lack, or "", and the silent removed hosts.
 
     Raise ConnectionError unless all hosts with nodes answer.
     """
     layout = manifest.layout
     hosts = layout.list_copy_holders()
     if not layout.has_voters() or layout.is_forced or len(hosts) == 1:
-        return ""
+        return "", set()
     key = read_key(Path(manifest.key_file))
     with contextlib.ExitStack() as resources:
         former_daemons = RunDaemons(resources, manifest, hosts[len(layout.hosts) :], key).daemons
@@ -66,7 +66,8 @@ def describe_closed_stores(manifest: Manifest) -> str:
         witnesses = read_holder_extents(hosts, key, layout.run_id, layout.epoch)
     if names := set(map(layout.get_host_name, layout.node_hosts)) - witnesses.keys():
         raise ConnectionError(f"host {min(names)} did not list its commits")
-    return describe_lost_commit(layout, witnesses, select_store_histories(layout, witnesses))
+    reason = describe_lost_commit(layout, witnesses, select_store_histories(layout, witnesses))
+    return reason, {host.name for host in layout.lost_hosts} - witnesses.keys()
 
 
 def compare_with_later_epoch(
