@@ -8,3 +8,6 @@
 - **Failed attempts:** None.
 - **Cost:** None.
 - **Test:** `tests/tuner/test_duration.py`, `test_relaxed_lifetime_is_not_below_that_of_a_later_row` and `test_shorter_lifetime_is_not_below_a_later_deadline`.
+- **Regression:** The uncut plan has the stated priorities, so `--target hdtn` found no missed class for a bulk flow, and offered no lifetime (an
+  independent test, `target-loses-lifetime-remedy`). The classes now come from the replayed plan.
+  Test: `test_lifetime_remedy_covers_a_flow_whose_priority_the_target_lacks`.

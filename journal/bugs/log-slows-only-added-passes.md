@@ -8,3 +8,5 @@
 - **Failed attempts:** None.
 - **Cost:** None.
 - **Test:** `tests/scenario/test_change_order.py`, `test_log_of_the_past_slows_neither_planned_nor_added_passes`.
+- **Gap:** A change before the log's end still slowed a pass after it (an independent test, `log-slows-earlier-added-pass`). The added pass's
+  own start now decides too.

@@ -186,10 +186,13 @@ def test_run_keeps_the_values_that_its_release_gave_added_time(tmp_path, keys, i
         assert list_actual(scenario, columns=["rate"]) == list_actual(option, columns=["rate"])
 
 
-def test_log_of_the_past_slows_neither_planned_nor_added_passes(convert_scenario):
+@pytest.mark.parametrize(
+    ("time", "expected"), [(50, [50_000, 100_000]), (500, [50_000, 100_000, 100_000])]
+)
+def test_log_of_the_past_slows_neither_planned_nor_added_passes(convert_scenario, time, expected):
     base = build_orbiter(PLANNED, actual_contacts=list_passes((100, 200), rate=50_000))
-    option = convert_scenario(apply_changes(base, 500, add_contacts=EXTRA))
-    assert [row[2] for row in list_actual(option, columns=["rate"])] == [50_000, 100_000, 100_000]
+    option = convert_scenario(apply_changes(base, time, add_contacts=EXTRA))
+    assert [row[2] for row in list_actual(option, columns=["rate"])] == expected
 
 
 def test_further_files_are_read_like_the_plan(tmp_path, convert_scenario):

@@ -30,22 +30,12 @@ def write_scenario(directory, pass_hours, products, *, keys="", file_keys="", ta
     return directory
 
 
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
-
-
 @pytest.mark.parametrize(
     ("keys", "file_keys", "lost"),
     [
         ("", "", 0.005),
-        pytest.param(
-            *("", 'time_reference = ["dss14"]', 0.005),
-            marks=expect_failure("the tested loss omits one light time of the downlink"),
-        ),
-        pytest.param(
-            *("seed = 166", "", 0.01),
-            marks=expect_failure("the scenario's own sample has already lost the spare"),
-        ),
+        ("", 'time_reference = ["dss14"]', 0.005),
+        ("seed = 166", "", 0.01),
     ],
 )
 def test_only_spare_pass_is_not_released(tmp_path, keys, file_keys, lost):
@@ -70,7 +60,6 @@ def write_later_deadline_scenario(directory, first_lifetime):
     return write_scenario(directory, (2, 20), products)
 
 
-@expect_failure("the export has only the rows within --duration")
 @pytest.mark.parametrize("target", ["ion", "hdtn"])
 def test_exported_lifetime_covers_a_deadline_after_the_duration(tmp_path, target):
     path = write_later_deadline_scenario(tmp_path / "input", "4 h")
@@ -80,7 +69,6 @@ def test_exported_lifetime_covers_a_deadline_after_the_duration(tmp_path, target
     assert int(row["lifetime_s"]) >= 12 * 3600
 
 
-@expect_failure("the remedy scales the lifetimes of the rows within --duration")
 def test_relaxed_lifetime_covers_a_deadline_after_the_duration(tmp_path):
     path = write_later_deadline_scenario(tmp_path / "input", "1 h")
     run_main("tune", path, "--duration", "5h", "--jobs", 1, "--out", tmp_path / "output")
@@ -88,8 +76,7 @@ def test_relaxed_lifetime_covers_a_deadline_after_the_duration(tmp_path):
     assert settings.flows["science"].lifetime >= 12 * HOUR
 
 
-@expect_failure("only the drops of [branch] can be overridden")
-def test_option_restores_products_that_a_scripted_change_drops(tmp_path):
+def test_option_restores_or_names_products_that_a_scripted_change_drops(tmp_path):
     products = [f"{time},orbiter,dss14,1 MB,,,science,at-{time},normal" for time in (1000, 40000)]
     tables = '[[changes]]\nat = "3 h"\nproducts = [{ flow = "science", drop = true }]'
     path = write_scenario(tmp_path / "input", (20,), products, tables=tables)
@@ -100,7 +87,6 @@ def test_option_restores_products_that_a_scripted_change_drops(tmp_path):
     assert summary["product_count"] == 2 or summary["warnings"]
 
 
-@expect_failure("an edit of [branch] has no --set options")
 def test_report_prints_no_empty_settings(tmp_path, capsys):
     products = [f"{time},orbiter,dss14,1 MB,,,science,,normal" for time in range(7200, 9700, 450)]
     timers = 'timers.policy = "fixed", timers.round_trip = "1 min"'

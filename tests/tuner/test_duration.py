@@ -68,6 +68,13 @@ def test_relaxed_lifetime_is_not_below_that_of_a_later_row(tune, tmp_path):
     assert load_settings(tmp_path / "relaxed.toml").flows["images"].lifetime >= 101 * HOUR
 
 
+def test_lifetime_remedy_covers_a_flow_whose_priority_the_target_lacks(tune, tmp_path):
+    product = make_product("first", 0, "1 kB", None) | {"lifetime": "30 min", "priority": "bulk"}
+    contacts = make_rows("orbiter", "moc", 2, 2.5, delay="5 s")
+    tune(lighttime.build_scenario(contacts, submissions=[product], end="8 h"), target="hdtn")
+    assert (tmp_path / "relaxed.toml").exists()
+
+
 def test_shorter_lifetime_is_not_below_a_later_deadline():
     """The source hears no node, so only expiry frees its store for the second product."""
     contacts = [make_rows("orbiter", "moc", hour, hour + 0.1)[0] for hour in (1, 3, 30)]

@@ -34,6 +34,7 @@ from lighttime.scenario.intervals import (
     clip_to_windows,
     find_passes,
     overlay_contacts,
+    select_rows,
     splice_contacts,
     subtract_contacts,
 )
@@ -333,8 +334,15 @@ def _add_actual_time(
     """
     assert own.actual
     planned = own.plan.contacts
-    unlisted: Final = "unchanged" if is_log else "worse median"
-    added = transfer_link_values(added, planned, own.actual, unlisted, keeps_stated_values=True)
+    logged_end, planned_end = (find_logged_period(own.plan, t)[1] for t in (own.actual, planned))
+    is_unlogged = is_log | (logged_end <= added.start) & (added.start < planned_end)
+    transfer = partial(
+        transfer_link_values, planned=planned, stated=own.actual, keeps_stated_values=True
+    )
+    added = overlay_contacts(
+        transfer(select_rows(added, np.flatnonzero(is_unlogged)), unlisted="unchanged"),
+        transfer(select_rows(added, np.flatnonzero(~is_unlogged)), unlisted="worse median"),
+    )
     added = subtract_contacts(added, subtract_contacts(planned, own.actual))
     unplanned = subtract_contacts(own.actual, planned)
     return overlay_contacts(actual, subtract_contacts(added, unplanned))

@@ -81,7 +81,7 @@ def find_binding_resources(
     return nodes, tuple(link for link, hop in enumerate(hops) if frozenset(hop) in pairs)
 
 
-def _list_lifetime_steps(plan: Plan, outcomes: list[Outcome]) -> Iterator[Change]:
+def _list_lifetime_steps(plan: Plan, uncut_plan: Plan, outcomes: list[Outcome]) -> Iterator[Change]:
     """Lengthen the lifetimes of the classes with undelivered submissions."""
     classes = {
         (item.name, item.priority)
@@ -95,7 +95,7 @@ def _list_lifetime_steps(plan: Plan, outcomes: list[Outcome]) -> Iterator[Change
         if key in classes and flow.min_lifetime < plan.end
     }
     # A setting replaces the lifetime of every row of its class, so the longest one comes last.
-    flows = sorted(plan.flows, key=lambda flow: flow.lifetime)
+    flows = sorted([*plan.flows, *uncut_plan.flows], key=lambda flow: flow.lifetime)
     longest = {flow.class_name: flow.lifetime for flow in flows if flow.class_name in names}
     for increase in (*INCREASES[:-1], plan.end):
         lifetimes = {
@@ -154,7 +154,7 @@ def list_limit_series(
     uncut_plan = uncut_plan or plan
     nodes, _ = find_binding_resources(plan, proof, outcomes[0])
     series = [
-        list(_list_lifetime_steps(uncut_plan, outcomes)),
+        list(_list_lifetime_steps(plan, uncut_plan, outcomes)),
         list(_list_storage_steps(plan, nodes)),
         list(_list_expiry_steps(plan, uncut_plan, outcomes[0])),
     ]
