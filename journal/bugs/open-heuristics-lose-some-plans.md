@@ -20,8 +20,8 @@
   | **Not traced** | 5 | 10352, 10892, 11193, 11375, 11487 |
 
 - **Causes:**
-  - An overloaded relay prefers the product of which it has the least, as if the rest had been delivered. The rest may still be upstream, and arrive too late (28, 10212).
+  - An overloaded relay prefers the product of which it has the least, as if the rest had been delivered. The rest may still be upstream, and arrive too late (10212).
   - A source can exceed its quotas. In seed 2 it sends 382 MB to a relay with quotas of 268 MB.
   - The quotas' discount of a lossy track's last round trip costs seed 10451 seven bundles.
 - **Why it stays:** Each of these rules gains more plans than it loses, or about as many; [the attempts](../delivery-before-deadlines.md) have the counts. Only a replay could choose per plan.
-- **Expected failures:** Seeds 28 and 11096 in `tests/verification/test_differential.py`.
+- **Expected failures:** Seeds 10212 and 11096 in `tests/verification/test_differential.py`.

@@ -1,4 +1,4 @@
-"""Open bugs of the suspension of deadlines and of product selection."""
+"""The suspension of deadlines, and the scope of product selection."""
 
 from dataclasses import replace
 
@@ -57,7 +57,6 @@ def test_deadline_expires_no_product_beside_disconnected_flows():
     assert replay_flows(contacts, flows)[1].bundles.delivered == 20
 
 
-@mark_open_bug("deadline-ignored-at-light-load")
 def test_deadline_is_met_if_twice_the_load_fits():
     flows = [
         make_products(5, 100 * KILOBYTE, 10, deadline=11_200),
@@ -66,7 +65,6 @@ def test_deadline_is_met_if_twice_the_load_fits():
     assert replay_flows(make_passes([10_000, 30_000], 7200, 20_000), flows)[0].late == 0
 
 
-@mark_open_bug("deadlines-ignored-between-peaks")
 def test_deadline_is_met_between_two_peaks():
     flows = [
         make_products(4, 100 * KILOBYTE, DAY, start=DAY + 5000, deadline=5900, lifetime=40_000),
@@ -80,7 +78,6 @@ def test_deadline_is_met_between_two_peaks():
     assert replay_flows(contacts, flows)[0].late == 0
 
 
-@mark_open_bug("deadline-setup-quadratic")
 def test_sampled_searches_take_linear_time_in_passes(monkeypatch):
     search_route, entry_counts = deadline_safety._Forwarding._search_route, []
 
@@ -97,7 +94,6 @@ def test_sampled_searches_take_linear_time_in_passes(monkeypatch):
     assert entry_counts[1] <= 6 * entry_counts[0]
 
 
-@mark_open_bug("upgraded-run-loses-product-selection")
 def test_tables_of_an_earlier_release_select_products():
     scenario = make_scenario(make_passes([1000], 2400, 100_000), [make_products(24, 3 * 10**6, 1)])
     tables = dict(build_run_config(scenario, payload_mode="virtual").routing_tables)
@@ -108,12 +104,47 @@ def test_tables_of_an_earlier_release_select_products():
     assert PRODUCT_SELECTION_TABLE in tables
 
 
-@mark_open_bug("policies-split-product-selection")
+@pytest.mark.parametrize("is_overloaded", [False, True])
+def test_replay_with_the_tables_of_0_5_0_completes_products(is_overloaded):
+    count, lifetime = (24, 15_300) if is_overloaded else (8, 18_000)
+    flows = [make_products(count, 3 * 10**6, 100, lifetime=lifetime)]
+    contacts = make_passes([15_000], 2400, 100_000, 10)
+    scenario = make_scenario(contacts, flows, settings=["routing.planner=quotas"])
+    run_config = build_run_config(scenario, payload_mode="virtual")
+    tables = dict(run_config.routing_tables)
+    del tables[PRODUCT_SELECTION_TABLE]
+    expected_pairs = tables.pop("overloaded_pairs").T.tolist()
+    assert bool(expected_pairs) == is_overloaded
+    tables["overload"] = np.array([is_overloaded], np.int64)
+    run_config = replace(run_config, routing_tables=tables)
+    summary = audit_ledgers(run_config, run_in_process(run_config))
+    assert summary.flows[0].bundles.delivered >= 8
+    migrate_routing_tables(scenario.plan, tables)
+    assert tables.get("overloaded_pairs", np.empty((2, 0))).T.tolist() == expected_pairs
+
+
 def test_equal_policies_share_one_product_selection():
     flows = [make_products(6, 3 * 10**6, 400, start=100 * i, lifetime=15_300) for i in range(4)]
     scenario = make_scenario(make_passes([15_000], 2400, 100_000, 10), flows)
     plan = scenario.plan
     policies = [Policy(flow.source.node, flow.source, flow.destination, 1) for flow in plan.flows]
+    scenario = replace(scenario, plan=replace(plan, policies=policies))
+    run_config = build_run_config(scenario, payload_mode="virtual")
+    summary = audit_ledgers(run_config, run_in_process(run_config))
+    assert sum(flow.bundles.delivered for flow in summary.flows) >= 8
+
+
+@mark_open_bug("overlapping-policies-split-product-selection")
+def test_overlapping_policies_share_one_product_selection():
+    flows = [make_products(6, 3 * 10**6, 400, start=100 * i, lifetime=15_300) for i in range(4)]
+    contacts = make_passes([15_000], 2400, 100_000, 10)
+    contacts += [("orbiter", "earth", 19_000, 19_010, 1000, 10, 0.0, name) for name in "wxyz"]
+    scenario = make_scenario(contacts, flows)
+    plan = scenario.plan
+    policies = [
+        Policy(flow.source.node, flow.source, flow.destination, 0b11111 ^ 1 << index)
+        for flow, index in zip(plan.flows, map(plan.link_types.index, "wxyz"), strict=True)
+    ]
     scenario = replace(scenario, plan=replace(plan, policies=policies))
     run_config = build_run_config(scenario, payload_mode="virtual")
     summary = audit_ledgers(run_config, run_in_process(run_config))

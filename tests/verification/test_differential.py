@@ -15,7 +15,7 @@ from verification.differential.plans import RandomPlan
 OPEN_BUG = pytest.mark.xfail(strict=True, reason="journal/bugs/open-heuristics-lose-some-plans.md")
 
 
-@pytest.mark.parametrize("seed", [*range(24, 28), pytest.param(28, marks=OPEN_BUG), *range(29, 32)])
+@pytest.mark.parametrize("seed", [*range(24, 32), pytest.param(10212, marks=OPEN_BUG)])
 def test_default_loses_no_bytes_of_a_random_plan(seed):
     assert compare_seed(seed).list_problems() == []
 

@@ -19,7 +19,6 @@ from verification.differential.plans import RandomPlan
 MAX_LOSS = 0.01  # of the bytes that another configuration delivers
 VARIANT_COUNT = 4  # that decide whether a loss is due to chance
 DEADLINES, SELECTION, SIZES = "deadlines", "product selection", "derived sizes"
-_TABLES = {SELECTION: PRODUCT_SELECTION_TABLE, SIZES: BLOCK_GROWTH_TABLE}
 
 
 class Configuration(NamedTuple):
@@ -72,8 +71,11 @@ def replay_plan(plan: RandomPlan, configuration: Configuration = DEFAULT):
     assignments += ["max_bundle_size=1 MB"] if SIZES in omitted else []
     settings = load_settings(assignments=assignments, base=scenario.settings)
     run_config = build_run_config(scenario, settings, payload_mode="virtual")
-    removed = {_TABLES.get(name) for name in omitted}
-    tables = {key: table for key, table in run_config.routing_tables.items() if key not in removed}
+    tables = dict(run_config.routing_tables)
+    if SIZES in omitted:
+        tables.pop(BLOCK_GROWTH_TABLE, None)
+    if SELECTION in omitted:
+        tables[PRODUCT_SELECTION_TABLE] = 0 * tables[PRODUCT_SELECTION_TABLE]
     run_config = replace(run_config, routing_tables=tables)
     return audit_ledgers(run_config, run_in_process(run_config))
 

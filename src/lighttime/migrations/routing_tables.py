@@ -6,6 +6,7 @@ import numpy as np
 
 from lighttime.plan.constants import BUNDLE_HEADER_SIZE
 from lighttime.plan.model import IntArray, Plan
+from lighttime.protocol.forwarding.product_selection import PRODUCT_SELECTION_TABLE
 from lighttime.protocol.routing.graph import END, MIN_HOP_COST, index_windows
 
 _OLD_QUOTA_RELEASE_TIME: Final = 5  # a field of 0.1.0 only
@@ -25,6 +26,10 @@ def migrate_routing_tables(plan: Plan, tables: dict[str, IntArray]) -> None:
         tables["quotas"] = _convert_schedule(plan, tables["windows"], tables.pop("flow_schedule"))
     if "quotas" in tables and len(tables["quotas"]) == _OLD_QUOTA_FIELD_COUNT:
         tables["quotas"] = np.insert(tables["quotas"], _QUOTA_START, 0, axis=0)
+    if PRODUCT_SELECTION_TABLE not in tables:  # up to 0.5.0
+        tables[PRODUCT_SELECTION_TABLE] = np.ones(1, np.int64)
+    if "overload" in tables and tables.pop("overload")[0]:  # of 0.5.0, for the whole plan
+        tables["overloaded_pairs"] = np.ascontiguousarray(np.unique(tables["quotas"][:2], axis=1))
 
 
 def _convert_schedule(plan: Plan, windows: IntArray, schedule: IntArray) -> IntArray:

@@ -102,7 +102,8 @@ class _Forwarding:
         self._plan, self._search, self._hop_costs = plan, search, hop_costs
         self._policies = PolicyRestrictions(plan, search)
         self._airtimes: dict[int, _Airtime] = {}  # by window
-        self._depleted: dict[int, dict[int, int]] = defaultdict(dict)  # `ready_times` by sender
+        # By window without idle time: a later index, before which all windows have none either.
+        self._depleted: dict[int, int] = {}
         self._interval = plan.end // _STORAGE_INTERVAL_COUNT + 1
         self._stored_sizes: dict[int, IntArray] = defaultdict(  # by relay and interval
             lambda: np.zeros(_STORAGE_INTERVAL_COUNT + 1, np.int64)
@@ -145,11 +146,30 @@ class _Forwarding:
         )
 
     def _find_route(self, sample: _Sample, excluded: dict[int, int]) -> list[int]:
-        depleted, ends = self._depleted[sample.node], self._search.tables.ends
-        # A window that is removed too early is only found depleted again.
-        while depleted and ends[window := next(iter(depleted))] <= sample.time:
-            del depleted[window]
-        return self._search_route(sample, excluded | depleted)[1]
+        """Return a route whose first window has idle time; add depleted runs to `excluded`."""
+        search, links = self._search, self._search.tables.window_links
+        while (route := self._search_route(sample, excluded)[1]) and route[0] in self._depleted:
+            link, index = links[route[0]], self._skip_depleted(route[0])
+            is_same_link = index < len(links) and links[index] == link
+            excluded[route[0]] = NEVER
+            excluded[search.get_link_key(link)] = (
+                search.tables.starts[index] if is_same_link else NEVER
+            )
+            # A search examines every window from its start time, including the excluded ones.
+            keys = map(search.get_link_key, self._plan.get_outbound_links(sample.node))
+            if (time := min(excluded.get(key, 0) for key in keys)) == NEVER:
+                return []
+            sample = sample._replace(time=max(sample.time, time))
+        return route
+
+    def _skip_depleted(self, index: int) -> int:
+        """Return the first window from `index` that is not depleted, and compress the path."""
+        path: list[int] = []
+        while index in self._depleted:
+            path.append(index)
+            index = self._depleted[index]
+        self._depleted.update(dict.fromkeys(path, index))
+        return index
 
     def _follow_route(
         self, sample: _Sample, route: list[int], excluded: dict[int, int]
@@ -176,7 +196,7 @@ class _Forwarding:
             if size < sample.size or time - ready_time > max_wait:
                 self.busy_hops.add(hop)
             if not airtime.ends:
-                self._depleted[sample.node][route[position]] = NEVER
+                self._depleted.setdefault(route[position], route[position] + 1)
             self._store_sample(sample._replace(size=size), time + 2 * window.latency)
             hops = (*sample.hops, hop)
             sent = sample._replace(
@@ -231,29 +251,42 @@ class _Forwarding:
         node = self._plan.flows[sample.stream].source.node
         original = sample._replace(node=node, time=max(0, sample.created), due_time=sample.expiry)
         idle_arrival, route = self._search_route(original, {})
-        if arrival - idle_arrival > lifetime // _NEGLIGIBLE_WAIT_DIVISOR:
+        # The margin applies to the slack, as the wait for a pass does not grow with the load.
+        limit = min(self._plan.end, idle_arrival + (sample.expiry - idle_arrival) / AIRTIME_FACTOR)
+        if arrival > limit and arrival - idle_arrival > lifetime // _NEGLIGIBLE_WAIT_DIVISOR:
             hops = (*sample.hops, *self._list_hops(node, route))
             self.endangered.append(sample._replace(hops=hops))
 
 
 class _Period(NamedTuple):
-    first_creation: int
+    start: int
     first_expiry: int
     last_expiry: int
 
 
-def _summarize_periods(forwarding: _Forwarding) -> dict[tuple[int, _Hop], _Period]:
-    """Return the lifetimes of the endangered samples by priority and busy hop."""
-    periods: dict[tuple[int, _Hop], _Period] = defaultdict(lambda: _Period(NEVER, NEVER, 0))
-    for sample in forwarding.endangered:
-        for hop in forwarding.busy_hops.intersection(sample.hops):
-            period = periods[-sample.negated_priority, hop]
-            periods[-sample.negated_priority, hop] = _Period(
-                min(period.first_creation, sample.created),
-                min(period.first_expiry, sample.expiry),
-                max(period.last_expiry, sample.expiry),
+def _merge_periods(periods: list[_Period]) -> list[_Period]:
+    """Return the union of `periods` as disjoint ones, in ascending order."""
+    merged: list[_Period] = []
+    for period in sorted(periods):
+        if merged and period.start <= (last := merged[-1]).last_expiry:
+            merged[-1] = _Period(
+                last.start,
+                min(last.first_expiry, period.first_expiry),
+                max(last.last_expiry, period.last_expiry),
             )
-    return periods
+        else:
+            merged.append(period)
+    return merged
+
+
+def _summarize_periods(forwarding: _Forwarding) -> dict[tuple[int, _Hop], list[_Period]]:
+    """Return the merged lifetimes of the endangered samples by priority and busy hop."""
+    periods: dict[tuple[int, _Hop], list[_Period]] = defaultdict(list)
+    for sample in forwarding.endangered:
+        period = _Period(sample.created, sample.expiry, sample.expiry)
+        for hop in forwarding.busy_hops.intersection(sample.hops):
+            periods[-sample.negated_priority, hop].append(period)
+    return {key: _merge_periods(lifetimes) for key, lifetimes in periods.items()}
 
 
 def find_endangered_expiries(
@@ -287,8 +320,8 @@ def find_endangered_expiries(
         return {}
     periods = _summarize_periods(forwarding)
     endangered_streams = {sample.stream for sample in forwarding.endangered}
-    table = np.repeat([[NEVER], [0]], len(plan.flows), axis=1)
-    for stream in streams & samples.keys():
+    columns: list[tuple[int, int, int]] = []
+    for stream in sorted(streams & samples.keys()):
         for sample in samples[stream][:: len(samples[stream]) // _ALTERNATIVE_SAMPLE_COUNT + 1]:
             forwarding.add_alternative_hops(sample)
         flow, hops = plan.flows[stream], forwarding.flow_hops[stream]
@@ -296,9 +329,10 @@ def find_endangered_expiries(
         # On a single path, it precedes the bundles of other flows that expire later in any case.
         keeps_order = has_one_path and stream not in endangered_streams
         is_isolated = has_one_path or has_quotas or flow.priority == EXPEDITED
-        for key in product([flow.priority] if is_isolated else {BULK, flow.priority}, hops):
-            period = periods[key]
-            first = period.first_expiry if keeps_order else period.first_creation
-            table[0, stream] = min(table[0, stream], first)
-            table[1, stream] = max(table[1, stream], period.last_expiry)
-    return {ENDANGERED_EXPIRIES_TABLE: table} if table[1].any() else {}
+        flow_periods = [
+            period._replace(start=period.first_expiry) if keeps_order else period
+            for key in product([flow.priority] if is_isolated else {BULK, flow.priority}, hops)
+            for period in periods.get(key, ())
+        ]
+        columns += [(stream, item.start, item.last_expiry) for item in _merge_periods(flow_periods)]
+    return {ENDANGERED_EXPIRIES_TABLE: np.array(columns, np.int64).T.copy()} if columns else {}

@@ -53,11 +53,11 @@ def build_routing_tables(
     samples = sample_routes(plan, search, hop_costs, list_active_flows(plan))
     tables |= estimate_loads(plan, search, samples)
     tables |= derive_bundle_sizes(plan, settings, tables, samples)
+    tables[PRODUCT_SELECTION_TABLE] = np.ones(1, np.int64)
     if algorithm == "balanced":
         # Planners count on blocks of the base size, and contended stores on their turnover.
         growth = {BLOCK_GROWTH_TABLE: np.array([BLOCK_GROWTH_DIVISOR])}
         tables |= _plan_remaining_traffic(plan, settings, tables, search, past) or growth
-        tables[PRODUCT_SELECTION_TABLE] = np.ones(1, np.int64)
         tables |= find_endangered_expiries(plan, search, hop_costs, "quotas" in tables)
     return tables
 

@@ -103,8 +103,8 @@ class ClassForwarder(Forwarder):
         self._damper = LoopDamper()
         self.deadlines = DeadlineTable(routing.plan, routing.tables)
         self._estimates: dict[tuple[int, int, int], RouteEstimate] = {}
-        self._selects_products = PRODUCT_SELECTION_TABLE in routing.tables
-        # By destination and `_get_variant`.
+        self._selects_products = bool(routing.tables[PRODUCT_SELECTION_TABLE].item(0))
+        # By destination and `_get_selection_variant`.
         self._selections: dict[tuple[int, int], ProductSelection] = {}
         self._selection_time = NEVER  # the earliest of them
 
@@ -341,9 +341,14 @@ class ClassForwarder(Forwarder):
         if returning:
             self._add_ranges(returning, reason, True)
 
-    def _get_variant(self, holding: Holding) -> int:
+    def _get_selection_variant(self, holding: Holding) -> int:
         """Return a number that is equal for bundles which may use the same links and relays."""
-        variant = self._balanced.policies.get_index(holding.header) * (self._capacity_count + 1)
+        index = self._balanced.policies.get_restriction_index(holding.header)
+        return self._get_variant(holding, index)
+
+    def _get_variant(self, holding: Holding, policy_index: int) -> int:
+        """Return a number for `policy_index` and the relays that can store the bundles."""
+        variant = policy_index * (self._capacity_count + 1)
         if holding.charge > self._min_capacity:
             variant += bisect_left(self.context.plan.bundle_capacities, holding.charge)
         return variant
@@ -352,7 +357,7 @@ class ClassForwarder(Forwarder):
         """Return a key that is equal for the bundles of one class."""
         holding = bundle_range.holding
         key = holding.traffic_class << 16 | (visited + 1) << 1 | int(may_return)
-        variant = self._get_variant(holding)
+        variant = self._get_variant(holding, self._balanced.policies.get_index(holding.header))
         if bundle_range.lead_time:  # relative deadlines within a factor of two
             deadline = holding.first_expiry - holding.header.origin - bundle_range.lead_time
             variant |= (deadline.bit_length() + 1) << 16
@@ -569,7 +574,7 @@ class ClassForwarder(Forwarder):
         holding = queue.get_head().holding
         if queue.priority == EXPEDITED or not holding.is_fragment or not self._selects_products:
             return
-        key = queue.destination, self._get_variant(holding)
+        key = queue.destination, self._get_selection_variant(holding)
         selection = self._selections.get(key)
         if selection is None:
             capacity = OutboundCapacity(self._balanced, queue.destination, holding)
@@ -592,8 +597,9 @@ class ClassForwarder(Forwarder):
         queued: list[BundleRange] = []
         for other in queues:
             if other.destination == destination:
-                ranges = other.list_ranges()
-                queued += [item for item in ranges if self._get_variant(item.holding) == variant]
+                for item in other.list_ranges():
+                    if self._get_selection_variant(item.holding) == variant:
+                        queued.append(item)
         excess = selection.list_excess(now, queued, self._balanced.plan_end)
         for bundle_range in excess:
             queue = bundle_range.owner

@@ -1,5 +1,6 @@
 """The deadlines of bundles, which every node reads from the traffic forecast."""
 
+from bisect import bisect_right
 from typing import Final
 
 from lighttime.plan.flow_table import get_flow_table
@@ -7,7 +8,8 @@ from lighttime.plan.model import IntArray, Plan
 from lighttime.protocol.bp.header import get_creation_time
 from lighttime.protocol.custody.holdings import BundleRange
 
-# By flow: the first and last expiry of the traffic that its deadlines could displace.
+# Columns of a stream and the first and last expiry of traffic that its deadlines could displace.
+# They ascend, and the periods of a stream are disjoint.
 ENDANGERED_EXPIRIES_TABLE: Final = "endangered_expiries"
 
 
@@ -17,6 +19,7 @@ class DeadlineTable:
     def __init__(self, plan: Plan, tables: dict[str, IntArray]) -> None:
         self._plan = plan
         self._endangered_expiries = tables.get(ENDANGERED_EXPIRIES_TABLE)
+        self._periods: dict[int, list[list[int]]] = {}  # that table's two expiry rows by stream
         self._plan_end: int = plan.end
         self.is_empty = not get_flow_table(plan).deadline_streams
 
@@ -42,10 +45,12 @@ class DeadlineTable:
         expiries, holding = self._endangered_expiries, bundle_range.holding
         if expiries is None or not self.has_stream(holding.stream):
             return self.has_stream(holding.stream)
-        first_expiry: int = expiries.item(0, holding.stream)
-        last_expiry: int = expiries.item(1, holding.stream)
-        created = get_creation_time(holding.header, bundle_range.first)
-        return bundle_range.get_last_expiry() <= first_expiry or last_expiry <= created
+        periods = self._periods.get(holding.stream)
+        if periods is None:
+            first, end = expiries[0].searchsorted([holding.stream, holding.stream + 1]).tolist()
+            periods = self._periods[holding.stream] = expiries[1:, first:end].tolist()
+        index = bisect_right(periods[1], get_creation_time(holding.header, bundle_range.first))
+        return index == len(periods[0]) or bundle_range.get_last_expiry() <= periods[0][index]
 
     def split_range(self, bundle_range: BundleRange) -> list[BundleRange]:
         """Return the parts of `bundle_range` that can meet or miss a deadline separately.

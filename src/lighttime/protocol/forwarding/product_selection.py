@@ -10,7 +10,7 @@ from lighttime.plan.constants import BULK, NEVER, NORMAL, SECOND
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
 
-PRODUCT_SELECTION_TABLE: Final = "product_selection"  # without this routing table, none is held
+PRODUCT_SELECTION_TABLE: Final = "product_selection"  # if this routing table is 0, none is held
 # The selection is repeated when 1/n of the bytes that fit can have left.
 _SELECTIONS_PER_BACKLOG: Final = 32
 _SELECTIONS_PER_HORIZON: Final = 32  # of a node with too many windows to prove any excess

@@ -14,6 +14,26 @@ def _get_header_key(header: Header) -> tuple[int, int, int, int]:
     return header.source, header.source_service, header.destination, header.destination_service
 
 
+def _number_restrictions(
+    plan: Plan, policies: dict[tuple[int, int, int, int], list[Policy]]
+) -> dict[tuple[int, int, int, int], int]:
+    """Return an index for each key of `policies`, by the set of links that they forbid."""
+    link_masks: dict[int, int] = {}  # the types of a node's outbound links
+    numbers: dict[frozenset[tuple[int, int]], int] = {frozenset(): 0}
+    indexes: dict[tuple[int, int, int, int], int] = {}
+    for key, group in policies.items():
+        forbidden: set[tuple[int, int]] = set()  # (node, mask of link types)
+        for policy in group:
+            if policy.node not in link_masks:
+                link_masks[policy.node] = 0
+                for link in plan.get_outbound_links(policy.node):
+                    link_masks[policy.node] |= 1 << plan.link_type.item(link)
+            if mask := link_masks[policy.node] & ~policy.link_mask:
+                forbidden.add((policy.node, mask))
+        indexes[key] = numbers.setdefault(frozenset(forbidden), len(numbers))
+    return indexes
+
+
 class PolicyRestrictions:
     def __init__(self, plan: Plan, search: RouteSearch) -> None:
         self._plan = plan
@@ -24,10 +44,15 @@ class PolicyRestrictions:
             key = get_endpoint_key(policy.source, policy.destination)
             self._policies.setdefault(key, []).append(policy)
         self._indexes = {key: index for index, key in enumerate(self._policies, 1)}
+        self._restriction_indexes = _number_restrictions(plan, self._policies)
 
     def get_index(self, header: Header) -> int:
-        """Return a number that is equal for bundles with equal policies, and 0 without any."""
+        """Return the number of the bundle's pair of endpoints, or 0 if that has no policy."""
         return self._indexes.get(_get_header_key(header), 0) if self._indexes else 0
+
+    def get_restriction_index(self, header: Header) -> int:
+        """Return a number that is equal for bundles with equal forbidden links, or 0 for none."""
+        return self._restriction_indexes.get(_get_header_key(header), 0) if self._indexes else 0
 
     def get_bundle_restrictions(self, header: Header) -> dict[int, int] | None:
         """Return the search's `ready_times` that exclude the forbidden links."""

@@ -1,6 +1,7 @@
-# Open: deadlines are ignored on a plan that carries twice its load
+# Deadlines are ignored on a plan that carries twice its load
 
 - **Symptom:** All 5 products with a deadline are late, although nothing expires at `--load 2`. 0.5.0 delivers all on time.
 - **Cause:** `_check_arrival` in `solvers/deadline_safety.py` counts a sample as endangered in the last fifth of its lifetime. That includes its wait for a pass, which does not grow with the load.
+- **Fix:** The margin is the last fifth of the time from the arrival without load to the expiry.
 - **Found by:** an independent test, planner part.
-- **Expected failure:** `test_deadline_is_met_if_twice_the_load_fits` in `tests/solvers/test_deadline_suspension.py`.
+- **Test:** `test_deadline_is_met_if_twice_the_load_fits` in `tests/solvers/test_deadline_suspension.py`.
