@@ -58,3 +58,8 @@ also lacks an acknowledged frame, or lacks nothing that a client saw. `tests/clu
 The oracle was corrected in two places. A store that lacks a frame which its mirror knows it to have synced is now an old disk, even if that frame's client had no
 answer. And from three hosts on, the run directory cannot prevent the rollback of a restored majority, since daemons that all answer each other never ask it (seeds 6347
 and 140225 of `--group-restores --failover`). An attached launcher announces its epoch to them, which the model leaves out.
+
+A second reader found two of these corrections too wide. With an even host count, a daemon does ask a run directory on its own machine, so a local one
+is a witness again. And any disk fault excused a recorded rollback, which hid an injected false alarm in all of 300 schedules; now only an old disk
+does. 800 schedules pass with both. Two tests remain weaker than before: `test_unreached_directory_...` needs one `limit` in 20 orders, and the rule
+"replacement" is tested only with "lost commit" disabled too.

@@ -8,3 +8,6 @@
 - **Failed attempts:** The first fix tested a loss on all bursts of its period, also where a later fault replaced it, and so learned overlapping faults again. Each fault is now tested on its own bursts.
 - **Cost:** None.
 - **Test:** `tests/tuner/test_sample_conditions.py`, `test_fault_that_the_run_lacked_hides_no_measurement` and `test_overlapping_scripted_losses_are_not_learned`.
+- **Two false contradictions** followed (an independent test: `small-segments-learn-scripted-loss`, `outage-in-fade-learns-loss`). The expected
+  loss was not scaled down for small segments, and a burst that an outage had truncated counted as random loss. Both are corrected.
+  Test: `test_own_run_does_not_contradict_a_scripted_loss`.

@@ -116,7 +116,8 @@ def _has_sufficient_disks(
     has_disk_fault = oracle.has_disk_fault()
     if len(machines) == len(HOST_NAMES) and not has_disk_fault:
         return True
-    if any(machine.disk.rollback for machine in machines):  # it outlasts the diverged replica
+    # A recorded rollback outlasts the diverged replica. Without an old disk, it is a false alarm.
+    if oracle.has_old_disk() and any(machine.disk.rollback for machine in machines):
         return False
     layout = oracle.chain[-1].layout
     epochs = [record.layout.epoch for record in oracle.chain if record.has_started]

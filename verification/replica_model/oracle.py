@@ -314,8 +314,9 @@ class Oracle:
         is_resumed = layout.epoch_id != base.epoch_id and not layout.base_epoch_id
         identities = {layout.directory} if is_resumed else set()
         # An old disk needs that vote or its `resume`, but a copy's original runs on without them.
-        # From three hosts on, restarted daemons that all answer each other do not ask it either.
-        needs_directory = len(base.hosts) <= 2
+        # From three hosts on, restarted daemons that all answer each other ask only a local one.
+        is_local = self._cluster.configuration.is_directory_local
+        needs_directory = len(base.hosts) <= 2 or (is_local and len(base.hosts) % 2 == 0)
         if needs_directory and not self._find_machines(base) & self._duplicates:
             identities.add(base.directory)
         known.update(d for d in self._cluster.directories.values() if d.identity in identities)
@@ -347,6 +348,9 @@ class Oracle:
                 raise ViolationError(
                     f"omission: only {label} has witnessed operation {min(lost).number}"
                 )
+
+    def has_old_disk(self) -> bool:
+        return bool(self._old_disks)
 
     def has_disk_fault(self) -> bool:
         return any(isinstance(voter, Machine) for voter in self.faulty_voters)

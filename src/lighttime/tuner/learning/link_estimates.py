@@ -72,20 +72,32 @@ def _match_bursts(plan: Plan, processing_delay: int, read_records: RecordReader)
     )
 
 
-def _scale_loss(loss: pl.Expr) -> pl.Expr:
+_MIN_EDGE_CHANCE: Final = 1e-9  # of a lost head and tail, if random losses are to explain them
+# The part of a burst from its first received segment to its last.
+_SPAN_SHARE: Final = (pl.col("last_end") - pl.col("first_start")) / (
+    pl.col("end") - pl.col("start")
+)
+
+
+def _scale_loss(loss: pl.Expr, min_scale: int = 1) -> pl.Expr:
     """Return the loss of each burst's segments, if `loss` is that of `LOSS_UNIT` bytes."""
-    return 1 - (1 - loss) ** (pl.col("size") / pl.col("segment_count") / LOSS_UNIT).clip(1)
+    return 1 - (1 - loss) ** (pl.col("size") / pl.col("segment_count") / LOSS_UNIT).clip(min_scale)
 
 
 def _contradicts_loss(bursts: pl.DataFrame, fault: LinkFault) -> bool:
     """Return whether `bursts` lost far more or far less than `fault` would have removed.
 
-    A silent burst may be an outage, so both counts are those of bursts with a reception.
+    A burst that is silent, or lacks a longer head or tail than `fault` explains, may have met an
+    outage, so both counts are those of the others.
     """
-    loss = _scale_loss(pl.lit(min(fault.loss or 0, 1 - MIN_ASSUMED_LOSS)))
+    loss = _scale_loss(pl.lit(min(fault.loss or 0, 1 - MIN_ASSUMED_LOSS)), 0)
     events = pl.col("segment_count") / pl.col("event_length")
     silence = loss ** events.clip(1)
-    counts = bursts.filter(pl.col("received") > 0).select(
+    edge_events = events * (1 - _SPAN_SHARE)
+    is_truncated = (edge_events >= MIN_TRUNCATED_EVENT_COUNT) & (
+        loss**edge_events < _MIN_EDGE_CHANCE
+    )
+    counts = bursts.filter(pl.col("received") > 0, ~is_truncated).select(
         measured=(events * (1 - pl.col("received") / pl.col("size"))).sum(),
         expected=(events * (loss - silence) / (1 - silence)).sum(),
     )
@@ -187,9 +199,8 @@ def estimate_links(
     events, is_outage = pl.col("segment_count") / pl.col("event_length"), pl.col("is_outage")
     lost_share = 1 - received / size
     # A burst that lacks only a long head or tail would raise the rate with which it is compared.
-    span_share = (pl.col("last_end") - pl.col("first_start")) / (pl.col("end") - pl.col("start"))
     is_truncated = (lost_share * events >= MIN_TRUNCATED_EVENT_COUNT) & (
-        (span_share - received / size) * events < 0.5
+        (_SPAN_SHARE - received / size) * events < 0.5
     )
     is_typical = is_unscripted & ~is_silent & ~is_truncated
     received_share = received.filter(is_typical).sum() / size.filter(is_typical).sum()
