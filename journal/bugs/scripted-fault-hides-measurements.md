@@ -10,4 +10,4 @@
 - **Test:** `tests/tuner/test_sample_conditions.py`, `test_fault_that_the_run_lacked_hides_no_measurement` and `test_overlapping_scripted_losses_are_not_learned`.
 - **Two false contradictions** followed (an independent test: `small-segments-learn-scripted-loss`, `outage-in-fade-learns-loss`). The expected
   loss was not scaled down for small segments, and a burst that an outage had truncated counted as random loss. Both are corrected.
-  Test: `test_own_run_does_not_contradict_a_scripted_loss`.
+  Tests: `tests/tuner/test_scripted_losses.py`.

@@ -15,7 +15,6 @@ from lighttime.scenario.resolve import resolve_contacts
 from lighttime.tuner.learning.corrections import learn_from_runs
 from lighttime.tuner.learning.runs import measure_pilot_run
 from lighttime.tuner.search import validation
-from tests.support.input_files import PLAN_TITLES, load_scenario_text
 from tests.support.pass_plans import build_orbiter, list_passes, list_rows, make_product
 
 PERIODS = [(start, start + 100) for start in range(100, 9000, 300)]
@@ -233,24 +232,3 @@ def test_overlapping_scripted_losses_are_not_learned(outer_loss, inner_loss):
         fault | {"start": 1200, "end": 5700, "loss": inner_loss},
     ]
     assert learn_model(build_week(faults=faults))[1] == []
-
-
-@pytest.mark.parametrize(
-    ("loss", "tables"),
-    [
-        (0.2, "[settings.ltp]\nsegment_size = 512"),
-        (0.02, '[[faults]]\nkind = "outage"\nlink = "a->b"\nstart = 9006\nend = 9800'),
-    ],
-    ids=["small segments", "outage"],
-)
-def test_own_run_does_not_contradict_a_scripted_loss(tmp_path, loss, tables):
-    rows = [
-        f"a,b,{start},{start + 800},2000000,0.01\nb,a,{start},{start + 800},256000,0.01"
-        for start in range(1000, 27_000, 2000)
-    ]
-    text = (
-        'flows = [{source = "a", destination = "b", size = "5 MB", interval = 1200, count = 18}]\n'
-        f'[[faults]]\nkind = "change"\nlink = "a->b"\nstart = 4966\nend = 19407\nloss = {loss}\n'
-    )
-    scenario = load_scenario_text(tmp_path, text + tables, "\n".join([PLAN_TITLES, *rows]))
-    assert learn_model(scenario)[1] == []

@@ -37,11 +37,9 @@ def test_scripted_loss_is_not_learned(tmp_path, loss):
     assert list_contradictions(tmp_path, loss, "") == []
 
 
-@pytest.mark.xfail(strict=True, reason="the expected loss is not scaled down for small segments")
 def test_scripted_loss_of_small_segments_is_not_learned(tmp_path):
     assert list_contradictions(tmp_path, 0.2, "[settings.ltp]\nsegment_size = 512\n") == []
 
 
-@pytest.mark.xfail(strict=True, reason="the burst that an outage truncates counts as segment loss")
 def test_scripted_loss_around_an_outage_is_not_learned(tmp_path):
     assert list_contradictions(tmp_path, 0.02, format_fault("outage", 3006, 3800)) == []
