@@ -17,6 +17,7 @@ A node cannot bound what postponing a bundle costs: it knows neither later submi
 | Replay the plan with and without deadlines, and keep the better | Rejected on paper: it doubles each run and trial, and loss makes the choice random |
 | A linear program with deadline traffic first | Rejected on paper: it assumes that nodes cooperate, which is the first fault |
 | Forward samples of the forecast with 25% of margin, and suspend the deadlines that overlap endangered ones (chosen) | Both cases deliver every byte. It is an estimate with margins, not a proof. |
+| Disjoint periods, each with a sample that uses over 80% of its slack (chosen later) | Deadlines act [at light load](bugs/deadline-ignored-at-light-load.md) and [between peaks](bugs/deadlines-ignored-between-peaks.md). The other figures here precede it. |
 | Classes with deadlines keep to quotas and spare capacity (chosen) | 1 better, 0 worse; 0.1% more are late |
 | Without quotas, endangered bulk suspends a normal flow with several paths (chosen) | Of 96 plans with both, one more completes; 0.5% more are late |
 | Samples that outlive the plan endanger no flow to their destination | Of 209 plans without lifetimes, 9 instead of 4 lose to no deadlines; 23% fewer are late. Rejected. |

@@ -43,8 +43,11 @@ def replay_flows(contacts, flows):
     return audit_ledgers(run_config, run_in_process(run_config)).flows
 
 
-@mark_open_bug("unrelated-traffic-hides-endangered-flow")
-def test_deadline_expires_no_product_beside_disconnected_flows():
+@pytest.mark.parametrize(
+    ("flow_count", "submission_count"),
+    [(200, 1), pytest.param(800, 6, marks=mark_open_bug("long-samples-hide-endangered-flow"))],
+)
+def test_deadline_expires_no_product_beside_disconnected_flows(flow_count, submission_count):
     days = range(0, 20 * DAY, DAY)
     contacts = make_passes([day + start for day in days for start in (10_000, 30_000)], 3600, 200)
     contacts += make_passes([day + 60_000 for day in days], 14_400, 200)
@@ -53,7 +56,8 @@ def test_deadline_expires_no_product_beside_disconnected_flows():
         make_products(20, 85 * KILOBYTE, DAY, deadline=15_000, lifetime=80_000),
         make_products(20, 130 * KILOBYTE, DAY, lifetime=40_000),
     ]
-    flows += [make_flow("sender", "receiver", count=1, size=10**7) for _ in range(200)]
+    options = {"count": submission_count, "size": 10**7 // submission_count**2, "lifetime": 1000}
+    flows += [make_flow("sender", "receiver", interval=1000, **options) for _ in range(flow_count)]
     assert replay_flows(contacts, flows)[1].bundles.delivered == 20
 
 

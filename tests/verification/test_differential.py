@@ -29,6 +29,12 @@ def test_deadlines_lose_no_bytes(seed):
     assert compare_seed(seed).list_problems() == []
 
 
+def test_suspension_covers_the_backlog_before_a_critical_sample():
+    plan = RandomPlan(10063)
+    size = replay_plan(plan, Configuration((DEADLINES,))).bytes.delivered
+    assert replay_plan(plan).bytes.delivered >= size
+
+
 @pytest.mark.parametrize("planner", ["none", pytest.param("auto", marks=OPEN_BUG)])
 def test_planner_delivers_what_late_binding_delivers(planner):
     assert replay_plan(RandomPlan(11096), Configuration(planner=planner)).is_fully_delivered

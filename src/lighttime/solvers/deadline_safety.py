@@ -24,6 +24,9 @@ from lighttime.protocol.routing.window import GraphWindow
 from lighttime.solvers.resources import AIRTIME_FACTOR
 
 _SAMPLE_COUNT: Final = 1000  # for the bytes, and as many for the submissions
+# Each flow gets _RUNS_PER_LIFETIME runs of submissions per lifetime, up to _MAX_RUN_COUNT in all.
+_MAX_RUN_COUNT: Final = 4000
+_RUNS_PER_LIFETIME: Final = 4
 _STORAGE_INTERVAL_COUNT: Final = 4096
 # Once the searches exceed the sum of these, the remaining samples count as lost.
 _MAX_SEARCHES_PER_SAMPLE: Final = 16
@@ -48,10 +51,34 @@ class _Sample(NamedTuple):
     time: int
     size: int
     hops: tuple[_Hop, ...] = ()  # that they have taken
+    is_critical: bool = False  # they arrive in the margin of their slack, or never
 
 
 def _measure_flow(plan: Plan, flow: Flow) -> int:
     return flow.count_bytes(plan.end) + BUNDLE_HEADER_SIZE * flow.count_submissions(plan.end)
+
+
+def _count_short_runs(plan: Plan, stream: int) -> int:
+    """Return how many runs of the flow's submissions are short against its first lifetime."""
+    flow = plan.flows[stream]
+    count = flow.count_submissions(plan.end)
+    duration = flow.get_time(count - 1) - flow.get_time(0)
+    return min(count, 1 + _RUNS_PER_LIFETIME * duration // max(1, flow.get_lifetime(0)))
+
+
+def _allocate_runs(plan: Plan, streams: list[int]) -> dict[int, int]:
+    """Return each stream's max-min fair share of _MAX_RUN_COUNT.
+
+    A run has the creation time of its first submission and the expiry of its last, so a long one
+    overstates their lifetime.
+    """
+    demands = sorted((_count_short_runs(plan, stream), stream) for stream in streams)
+    run_counts: dict[int, int] = {}
+    remaining_count = _MAX_RUN_COUNT
+    for index, (demand, stream) in enumerate(demands):
+        run_counts[stream] = min(demand, remaining_count // (len(demands) - index))
+        remaining_count -= run_counts[stream]
+    return run_counts
 
 
 def _list_samples(plan: Plan, stream: int, max_count: int, max_size: int) -> list[_Sample]:
@@ -251,17 +278,19 @@ class _Forwarding:
         node = self._plan.flows[sample.stream].source.node
         original = sample._replace(node=node, time=max(0, sample.created), due_time=sample.expiry)
         idle_arrival, route = self._search_route(original, {})
-        # The margin applies to the slack, as the wait for a pass does not grow with the load.
-        limit = min(self._plan.end, idle_arrival + (sample.expiry - idle_arrival) / AIRTIME_FACTOR)
-        if arrival > limit and arrival - idle_arrival > lifetime // _NEGLIGIBLE_WAIT_DIVISOR:
+        if arrival - idle_arrival > lifetime // _NEGLIGIBLE_WAIT_DIVISOR:
             hops = (*sample.hops, *self._list_hops(node, route))
-            self.endangered.append(sample._replace(hops=hops))
+            # This margin omits the wait for a pass, which does not grow with the load.
+            limit = idle_arrival + (sample.expiry - idle_arrival) / AIRTIME_FACTOR
+            is_critical = arrival > min(self._plan.end, limit)
+            self.endangered.append(sample._replace(hops=hops, is_critical=is_critical))
 
 
 class _Period(NamedTuple):
     start: int
     first_expiry: int
     last_expiry: int
+    is_critical: bool
 
 
 def _merge_periods(periods: list[_Period]) -> list[_Period]:
@@ -273,6 +302,7 @@ def _merge_periods(periods: list[_Period]) -> list[_Period]:
                 last.start,
                 min(last.first_expiry, period.first_expiry),
                 max(last.last_expiry, period.last_expiry),
+                last.is_critical or period.is_critical,
             )
         else:
             merged.append(period)
@@ -280,13 +310,16 @@ def _merge_periods(periods: list[_Period]) -> list[_Period]:
 
 
 def _summarize_periods(forwarding: _Forwarding) -> dict[tuple[int, _Hop], list[_Period]]:
-    """Return the merged lifetimes of the endangered samples by priority and busy hop."""
+    """Return the critical ones of the endangered samples' merged lifetimes, by priority and hop."""
     periods: dict[tuple[int, _Hop], list[_Period]] = defaultdict(list)
     for sample in forwarding.endangered:
-        period = _Period(sample.created, sample.expiry, sample.expiry)
+        period = _Period(sample.created, sample.expiry, sample.expiry, sample.is_critical)
         for hop in forwarding.busy_hops.intersection(sample.hops):
             periods[-sample.negated_priority, hop].append(period)
-    return {key: _merge_periods(lifetimes) for key, lifetimes in periods.items()}
+    return {
+        key: [period for period in _merge_periods(lifetimes) if period.is_critical]
+        for key, lifetimes in periods.items()
+    }
 
 
 def find_endangered_expiries(
@@ -314,7 +347,11 @@ def find_endangered_expiries(
     max_count = max(1, _SAMPLE_COUNT // len(sizes))
     max_size = sum(sizes.values()) // _SAMPLE_COUNT + BUNDLE_HEADER_SIZE
     forwarding = _Forwarding(plan, search, hop_costs)
-    samples = {stream: _list_samples(plan, stream, max_count, max_size) for stream in sizes}
+    run_counts = _allocate_runs(plan, list(sizes))
+    samples = {
+        stream: _list_samples(plan, stream, max(max_count, run_counts[stream]), max_size)
+        for stream in sizes
+    }
     forwarding.forward_samples([*chain(*samples.values())])
     if not forwarding.endangered:
         return {}

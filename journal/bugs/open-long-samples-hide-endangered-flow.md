@@ -1,0 +1,7 @@
+# Open: beyond the sample budget, a deadline can make another flow expire
+
+- **Symptom:** Beside 800 flows of six submissions, a daily deadline makes all 20 products of another flow expire. 0.5.0 has no suspension at all.
+- **Cause:** The flows need over 4,000 samples, so a sample of `solvers/deadline_safety.py` spans several lifetimes, and overstates them.
+- **Attempt:** [More samples](unrelated-traffic-hides-endangered-flow.md) only moved the limit. Forwarding some periods exactly was not tried.
+- **Found by:** an independent test, planner part.
+- **Expected failure:** `test_deadline_expires_no_product_beside_disconnected_flows[800-6]` in `tests/solvers/test_deadline_suspension.py`.

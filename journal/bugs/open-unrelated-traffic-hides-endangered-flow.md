@@ -1,6 +1,0 @@
-# Open: unrelated traffic hides a flow that a deadline makes expire
-
-- **Symptom:** A daily deadline makes all 30 products of another flow expire, if 100 larger flows exist between two disconnected nodes. Without those flows or the deadline, all arrive. 0.5.0 loses as much.
-- **Cause:** `_list_samples` in `solvers/deadline_safety.py` divides its samples among all flows. A sample of several submissions has the first creation time and the last expiry, so hours of lifetime become days.
-- **Found by:** an independent test, planner part.
-- **Expected failure:** `test_deadline_expires_no_product_beside_disconnected_flows` in `tests/solvers/test_deadline_suspension.py`.
