@@ -82,17 +82,23 @@ def test_deadline_is_met_between_two_peaks():
     assert replay_flows(contacts, flows)[0].late == 0
 
 
-def test_sampled_searches_take_linear_time_in_passes(monkeypatch):
+@pytest.mark.parametrize(
+    "has_unused_link", [False, pytest.param(True, marks=mark_open_bug("unused-link-slows-samples"))]
+)
+def test_sampled_searches_take_linear_time_in_passes(monkeypatch, has_unused_link):
     search_route, entry_counts = deadline_safety._Forwarding._search_route, []
 
     def count_entries(forwarding, sample, ready_times):
-        entry_counts[-1] += len(ready_times)
-        return search_route(forwarding, sample, ready_times)
+        arrival, route = search_route(forwarding, sample, ready_times)
+        skipped_pass_count = (arrival - sample.time) // 10**12 if route else 0
+        entry_counts[-1] += len(ready_times) + skipped_pass_count
+        return arrival, route
 
     monkeypatch.setattr(deadline_safety._Forwarding, "_search_route", count_entries)
     for count in (1000, 4000):
         entry_counts.append(1)
         contacts = make_passes(range(100, count * 1000, 1000), 100, 80_000, 1)
+        contacts += [("orbiter", "rover", 0, 50)] if has_unused_link else []
         flows = [make_products(1, 1000, 1, deadline=2000), make_products(count, 500_000, 0.01)]
         build_run_config(make_scenario(contacts, flows), payload_mode="virtual")
     assert entry_counts[1] <= 6 * entry_counts[0]

@@ -175,19 +175,21 @@ class _Forwarding:
     def _find_route(self, sample: _Sample, excluded: dict[int, int]) -> list[int]:
         """Return a route whose first window has idle time; add depleted runs to `excluded`."""
         search, links = self._search, self._search.tables.window_links
-        while (route := self._search_route(sample, excluded)[1]) and route[0] in self._depleted:
+        while True:
+            if excluded:  # a search examines every window from its start time, even excluded ones
+                keys = map(search.get_link_key, self._plan.get_outbound_links(sample.node))
+                if (time := min((excluded.get(key, 0) for key in keys), default=0)) == NEVER:
+                    return []
+                sample = sample._replace(time=max(sample.time, time))
+            route = self._search_route(sample, excluded)[1]
+            if not route or route[0] not in self._depleted:
+                return route
             link, index = links[route[0]], self._skip_depleted(route[0])
             is_same_link = index < len(links) and links[index] == link
             excluded[route[0]] = NEVER
             excluded[search.get_link_key(link)] = (
                 search.tables.starts[index] if is_same_link else NEVER
             )
-            # A search examines every window from its start time, including the excluded ones.
-            keys = map(search.get_link_key, self._plan.get_outbound_links(sample.node))
-            if (time := min(excluded.get(key, 0) for key in keys)) == NEVER:
-                return []
-            sample = sample._replace(time=max(sample.time, time))
-        return route
 
     def _skip_depleted(self, index: int) -> int:
         """Return the first window from `index` that is not depleted, and compress the path."""
