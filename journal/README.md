@@ -81,6 +81,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [payload-mover](payload-mover.md) | Payload I/O behind the events |
 | [placement](placement.md) | Placing nodes on hosts |
 | [plan-dialects](plan-dialects.md) | Reading other people's plans |
+| [plan-revisions](plan-revisions.md) | Planning a revised plan from where the past has left the traffic |
 | [plan-updates](plan-updates.md) | Plan updates |
 | [priority-overtaking](priority-overtaking.md) | Bulk behind a declined expedited bundle |
 | [profile-guided-build](profile-guided-build.md) | A profile-guided build, and what else an event can lose |
@@ -119,6 +120,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [test-stability](test-stability.md) | Intermittent test failures |
 | [three-replicas](three-replicas.md) | Three replicas, and one rule for restores |
 | [time-budget](time-budget.md) | Where the time goes |
+| [cost-of-0.6.0](cost-of-0.6.0.md) | The speed of 0.6.0 against 0.5.0 |
 | [time-reference](time-reference.md) | Where a plan's times hold |
 | [timeline](timeline.md) | Timelines, and forking at a change |
 | [timely-schedules](timely-schedules.md) | Schedules that meet deadlines |
