@@ -54,6 +54,17 @@ def read_image(store_directory, synced_directory, has_unsynced_writes, is_real):
     return StoreImage(records, rows, payload_files if is_real else [])
 
 
+def has_synced_return(store_directory, synced_directory, copy_directory):
+    """Return whether the synced rows of a live store show a bundle that has come back."""
+    (copy_directory / layout.CURRENT_NAME).mkdir(parents=True, exist_ok=True)
+    # The archive follows the logs, whose headers refer to its synced size.
+    for name in (*layout.LOG_NAMES, layout.ARCHIVE_NAME, layout.PAYLOAD_NAME):
+        inode = (store_directory / layout.CURRENT_NAME / name).stat().st_ino
+        shutil.copyfile(synced_directory / str(inode), copy_directory / layout.CURRENT_NAME / name)
+    rows = b"".join(read_ledger_chunks(copy_directory))
+    return count_returned_bundles(StoreImage([], rows, [])) > 0
+
+
 @pytest.mark.parametrize(
     ("seed", "host_count", "payload_mode", "has_crashes"),
     [
@@ -80,7 +91,15 @@ def test_stores_have_every_undelivered_bundle(
         testbed, testbed.directory / "scenario", host_count, random, "--payload", payload_mode
     )
     cut_time = random.uniform(15, 40) * ROUND_S * SECOND
-    wait_until(lambda: run.has_advanced() and run.plan_time > cut_time, "the power loss is due")
+
+    def is_power_loss_due():
+        if not run.has_advanced() or run.plan_time <= cut_time:
+            return False
+        # Syncs can lag the events by over 40 rounds. Bundles return to node a, whose index is 0.
+        store_directory = run.find_state(0).get_store_directory("a")
+        return has_synced_return(store_directory, synced_directory, testbed.directory / "copy")
+
+    wait_until(is_power_loss_due, "the power loss is due")
     run.launcher.kill()
     for daemon in run.daemons:
         daemon.cut_power()
