@@ -13,10 +13,3 @@ Found by an independent test of aabbd0fe, scale, stalls and protocol parts. No f
 - **Symptom:** 8,000 scripted crashes of one node take 46 CPU seconds, and 2,000 take 5.
 - **Cause:** A snapshot is due only after 1 MiB, so the n-th recovery decodes n commits.
 - **Expected failure:** `test_recovered_commits_are_linear_in_the_scripted_crashes` in `tests/emulator/test_open_scaling_bugs.py`.
-
-## `protocol-selection-repeats-behind-full-relay`
-
-- **Symptom:** A Gbit/s link into a full relay slows the replay of an overloaded plan 10 to 100 times. This is a regression from 0.4.0.
-- **Cause:** `ProductSelection.list_excess` times the next selection by the first hop's rate, but the backlog leaves at the relay's rate.
-- **Expected failure:** None. The case needs days of plan time. A plan of 4 h had 2,264 selections at 10 Mbit/s and 2,654 at 10 Gbit/s,
-  which does not separate them.

@@ -7,6 +7,7 @@ import pytest
 from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, SECOND
+from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
 from tests.emulator.test_state_pickle import run_with_restores
 from tests.protocol.test_stalls import replay_audited
 from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
@@ -117,3 +118,28 @@ def test_node_that_holds_products_continues_from_its_pickle():
     run_config = make_run_config(contacts, [flow], settings=["max_bundle_size=50000"])
     times = range(20 * SECOND, 300 * SECOND, 40 * SECOND)
     assert run_with_restores(run_config, times) == run_in_process(run_config)
+
+
+def test_fast_link_into_a_full_relay_does_not_repeat_the_selection(monkeypatch):
+    """The link could carry the backlog in 0.1 s, and the relay's passes carry a third of it."""
+    selecting_nodes, load_windows = [], OutboundCapacity.load_windows
+
+    def record_selection(capacity, now, end):
+        selecting_nodes.append(capacity.router.node)
+        load_windows(capacity, now, end)
+
+    monkeypatch.setattr(OutboundCapacity, "load_windows", record_selection)
+    contacts = make_bidirectional_contacts("instrument", "orbiter", 0, 14_000, 1e10, 0.01)
+    for start in range(600, 14_000, 4000):
+        contacts += make_bidirectional_contacts("orbiter", "earth", start, start + 2700, 80_000, 90)
+    flow = make_flow("instrument", "earth", size=500_000, interval=25, count=400, lifetime=8000)
+    run_config = make_run_config(
+        contacts,
+        [flow],
+        storage={"orbiter": 4_000_000},
+        end=14_000,
+        payload_mode="virtual",
+        settings=["max_bundle_size=25000"],
+    )
+    run_in_process(run_config)
+    assert 0 < selecting_nodes.count(run_config.plan.flows[0].source.node) < 130

@@ -107,6 +107,7 @@ class ClassForwarder(Forwarder):
         # By destination and `_get_selection_variant`.
         self._selections: dict[tuple[int, int], ProductSelection] = {}
         self._selection_time = NEVER  # the earliest of them
+        self._queued_size = 0  # of all ranges that have joined a queue
 
     def submit_received(self, ranges: list[BundleRange], reason: int) -> None:
         """Defer the searches that can wait, so that all nodes search in the same instants."""
@@ -188,6 +189,8 @@ class ClassForwarder(Forwarder):
         now = self.context.now
         if self.outages.add_outage(now, outage):
             self._estimates.clear()
+            for selection in self._selections.values():
+                selection.slack_end = 0
             if self._balanced.reservations or self._spanning.busy_times:
                 self._spanning = SpanningRouter(self._balanced)
                 self._submit_bound_ranges()
@@ -427,6 +430,7 @@ class ClassForwarder(Forwarder):
         now = self.context.now
         size = bundle_range.get_size()
         was_empty = not queue.size
+        self._queued_size += size
         bundle_range.move_to(queue)
         if not self._extend_plan(queue, bundle_range, was_empty):
             is_urgent = was_empty or (reason == QUEUED_NEW and queue.get_head() is bundle_range)
@@ -579,7 +583,7 @@ class ClassForwarder(Forwarder):
         if selection is None:
             capacity = OutboundCapacity(self._balanced, queue.destination, holding)
             selection = self._selections[key] = ProductSelection(capacity)
-        selection.request_selection(self.context.now)
+        selection.request_selection(self.context.now, self._queued_size, len(queue.full_hops) > 0)
         self._selection_time = min(self._selection_time, selection.time)
 
     def _select_due_products(self) -> None:
@@ -600,7 +604,7 @@ class ClassForwarder(Forwarder):
                 for item in other.list_ranges():
                     if self._get_selection_variant(item.holding) == variant:
                         queued.append(item)
-        excess = selection.list_excess(now, queued, self._balanced.plan_end)
+        excess = selection.list_excess(now, queued, self._queued_size, self._balanced.plan_end)
         for bundle_range in excess:
             queue = bundle_range.owner
             if isinstance(queue, PlannedQueue):

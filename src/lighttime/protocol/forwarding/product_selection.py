@@ -6,7 +6,7 @@ from heapq import heappop, heappush
 from typing import Final
 
 from lighttime.ledger.schema import STATE_NO_ROUTE
-from lighttime.plan.constants import BULK, NEVER, NORMAL, SECOND
+from lighttime.plan.constants import BULK, NEVER, NORMAL, SECOND, UNLIMITED
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.routing.outbound_capacity import OutboundCapacity
 
@@ -74,6 +74,16 @@ def _exceeds_bound(products: list[_Product]) -> bool:
         if load > product.max_volume:
             return True
     return False
+
+
+def _measure_slack(products: list[_Product], step: int) -> int:
+    """Return the volume that the bound can lose before more than `step` bytes exceed it."""
+    load, slack = 0, UNLIMITED
+    for product in products:
+        load += product.size
+        if load > step:
+            slack = min(slack, product.max_volume - load + step)
+    return slack
 
 
 def _select_excess(products: list[_Product], volumes: list[int]) -> set[_Product]:
@@ -150,17 +160,26 @@ class ProductSelection:
         self.held = RangeList(STATE_NO_ROUTE, -1)
         self.time = NEVER  # of the next selection
         self._min_time = 0
+        # Behind a full neighbor, the first hop's rate overstates how fast the backlog changes. The
+        # bound stays met until `slack_end`, while the forwarder queues at most `_max_queued_size`.
+        self.slack_end = 0
+        self._max_queued_size = 0
 
-    def request_selection(self, now: int) -> None:
+    def request_selection(self, now: int, queued_size: int, has_full_hop: bool) -> None:
+        """`queued_size` counts all bytes that have ever joined the forwarder's queues."""
+        if has_full_hop and queued_size <= self._max_queued_size:
+            now = max(now, self.slack_end)
         self.time = min(self.time, max(now, self._min_time))
 
-    def list_excess(self, now: int, queued: list[BundleRange], plan_end: int) -> list[BundleRange]:
+    def list_excess(
+        self, now: int, queued: list[BundleRange], queued_size: int, plan_end: int
+    ) -> list[BundleRange]:
         """Return the ranges to hold among `queued` and `held`, and set `time`.
 
         A priority has none unless the bound proves that its own bytes cannot leave in time. Higher
         priorities may take other windows, so the selection is only repeated as they leave.
         """
-        capacity = self._capacity
+        capacity, self.slack_end = self._capacity, 0
         products = _list_products(self.held.list_ranges() + queued, plan_end)
         end = products[-1].expiry if products else now
         horizon = capacity.find_horizon(now, end)
@@ -178,6 +197,9 @@ class ProductSelection:
             if product.max_volume and product.expiry <= capacity.horizon:
                 timely.append(product)
         self.time = self._min_time if _exceeds_bound(timely) else NEVER
+        if self.time == NEVER:
+            self.slack_end = min(end, capacity.find_slack_end(_measure_slack(timely, step)))
+            self._max_queued_size = queued_size + step
         ranges: list[BundleRange] = []
         for priority in (NORMAL, BULK):
             for product in self._list_held([item for item in timely if item.priority == priority]):

@@ -134,6 +134,20 @@ class OutboundCapacity:
                 size -= volume
         return self.horizon
 
+    def find_slack_end(self, size: int) -> int:
+        """Return a time before which all links together offer under `size` bytes of airtime."""
+        time = self.horizon
+        for windows in self._links:
+            remaining_size = size // len(self._links)
+            for window in reversed(windows):
+                start = max(self._now, window.start)
+                volume = int((window.end - start) / window.byte_time)
+                if remaining_size < volume:
+                    time = min(time, start + int(remaining_size * window.byte_time))
+                    break
+                remaining_size -= volume
+        return time
+
     def measure_volume(self, expiry: int, product_size: int = 0) -> int:
         """Return the bytes that can arrive by `expiry`.
 
