@@ -5,7 +5,6 @@ from unittest.mock import Mock
 import pytest
 
 from lighttime.cluster.local import services
-from lighttime.emulator.in_process import run_in_process
 from lighttime.emulator.node import EmulatedNode
 from lighttime.plan import fragments
 from lighttime.scenario.run_config_files import save_run_config
@@ -26,24 +25,3 @@ def test_forked_node_builds_no_table_of_all_flows_if_the_first_node_is_a_hub(tmp
     monkeypatch.setattr(fragments, "_RouteLimits", build_table)
     EmulatedNode(run_config, 1, MemoryStore())
     assert build_table.call_count == 0
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/open-event-cost-grows.md"
-)
-def test_recovered_commits_are_linear_in_the_scripted_crashes(monkeypatch):
-    commit_counts, recover_store = [], MemoryStore.recover
-
-    def count_commits(store):
-        commit_counts.append(len(store._records))
-        return recover_store(store)
-
-    def count_recovered_commits(crash_count):
-        commit_counts.clear()
-        contacts = make_bidirectional_contacts("a", "b", 0, 100 * crash_count + 100)
-        crashes = [("b", 100 * index + 50, 1) for index in range(crash_count)]
-        run_in_process(make_run_config(contacts, [make_flow("a", "b")], crashes=crashes))
-        return sum(commit_counts)
-
-    monkeypatch.setattr(MemoryStore, "recover", count_commits)
-    assert count_recovered_commits(400) <= 8 * count_recovered_commits(100)

@@ -5,7 +5,7 @@ import os
 import numpy as np
 import pytest
 
-from lighttime.emulator.shared_cost_tables import share_cost_tables
+from lighttime.emulator.shared_cost_tables import ProcessLock
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
@@ -15,6 +15,9 @@ from lighttime.protocol.routing.cost_tables import (
     MAX_LOOKAHEAD,
     MIN_ENTRY_COUNT,
     CostTables,
+    create_table_ring,
+    join_table_ring,
+    release_table_ring,
 )
 from lighttime.protocol.routing.graph import REGION
 from lighttime.protocol.routing.search import RouteSearch
@@ -28,7 +31,7 @@ def tables():
 
 
 def test_forked_process_shares_the_cost_tables_that_it_builds(tables):
-    share_cost_tables(tables)
+    create_table_ring(tables, ProcessLock())
     cost_tables, hop_cost = CostTables(tables, SECOND), tables["hop_costs"].item(0)
     assert cost_tables.ring.find_table(0, 0)[1] == 0
     child = os.fork()
@@ -112,3 +115,21 @@ def test_expedited_tables_cover_custody_signals_from_other_regions():
         fields = tables["targets"][:, 2 * plan.link_source[link] + 1]
         sources = tables["target_sources"][fields[FIRST_SOURCE] : fields[END_SOURCE]]
         assert fields[MIN_ENTRY_COUNT] and plan.link_destination[link] in sources
+
+
+def test_revisions_share_one_ring_and_keep_their_own_tables(tables):
+    revised, changed = (
+        build_routing_tables(generate_stress(seed, nodes=40, days=0.1).plan, Settings())
+        for seed in (1, 2)
+    )
+    release_table_ring(changed)
+    ring = create_table_ring(tables, ProcessLock(), [revised])
+    join_table_ring(changed, tables, 1 << 59)  # its directory entries are those of revision 0
+    for item in [tables, revised, changed] * 2:
+        release_table_ring(item)  # only an unshared ring is released
+        cost_tables, hop_cost = CostTables(item, SECOND), item["hop_costs"].item(0)
+        private_tables = CostTables(item | {"targets": item["targets"].copy()}, SECOND)
+        assert cost_tables.ring is ring
+        for destination in range(40):
+            expected, _ = private_tables.get_table(destination, hop_cost, 0)
+            np.testing.assert_equal(cost_tables.get_table(destination, hop_cost, 0)[0], expected)

@@ -15,6 +15,7 @@ from lighttime.plan.units import describe_size, parse_duration
 if TYPE_CHECKING:
     from lighttime.plan.model import Plan
     from lighttime.plan.settings import Settings
+    from lighttime.scenario.run_config import PlanRevision
 
 _MAX_PASS_COUNT = 10
 # Up to this traffic, the ledger is small even if the estimate assumes bundles of the base size.
@@ -22,13 +23,16 @@ _MAX_BASE_ESTIMATE_SIZE = 10**12
 
 
 def _print_resources(
-    plan: "Plan", settings: "Settings", payload_mode: Literal["real", "virtual"]
+    plan: "Plan",
+    settings: "Settings",
+    payload_mode: Literal["real", "virtual"],
+    revisions: "list[PlanRevision]",
 ) -> list[str]:
     """Print the disk and memory that a run needs; return what this machine lacks."""
     from lighttime.cluster.launch.preflight import check_resources, estimate_resources
     from lighttime.cluster.local.resources import describe_machine
 
-    estimate = estimate_resources(plan, payload_mode, settings=settings)
+    estimate = estimate_resources(plan, payload_mode, settings=settings, revisions=revisions)
     machine = describe_machine(Path.cwd())
     disk = f"about {describe_size(estimate.expected_disk_bytes)} with {payload_mode} payloads"
     if payload_mode == "real":
@@ -113,7 +117,9 @@ def check_command(
         text, capacity_warnings = describe_capacity(assessment, delivery)
         typer.echo(f"{scenario.name}: {describe_plan(plan)}\n{text}")
         warnings += capacity_warnings
-        warnings += _print_resources(replace(run_plan, contacts=actual), settings, payload)
+        warnings += _print_resources(
+            replace(run_plan, contacts=actual), settings, payload, revisions
+        )
         if (shortened := tabulate_shortened_passes(plan, _MAX_PASS_COUNT)).rows:
             typer.echo(f"\n{shortened.title}\n{shortened.format_text()}\n")
     for warning in group_messages(warnings):

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from lighttime.emulator.command_reader import CommandReader
 from lighttime.emulator.context import CoordinatorContext, NodeContext
 from lighttime.emulator.pacing import Pacer
+from lighttime.emulator.shared_cost_tables import share_changed_cost_tables
 from lighttime.emulator.sync.lookahead import ContactGraph, build_contact_graph
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.sync.table import CHANGE_COUNT
@@ -27,10 +28,17 @@ from lighttime.scenario.timeline import Timeline
 MAX_LOAD_PERIOD: Final = 10 * MINUTE
 
 
+def _load_node_input(context: NodeContext, changes: Sequence[str], is_verified: bool) -> RunConfig:
+    inputs = ChangedInputs(context.host_directory, context.run_config)
+    run_config = inputs.load_input(changes, is_verified=is_verified)
+    if changes:
+        share_changed_cost_tables(run_config, changes)
+    return run_config
+
+
 def load_start_config(context: NodeContext) -> RunConfig:
     """Return the input with which a node recovers from its store."""
-    changes = list_changes(read_commands(context.runtime_directory))
-    return ChangedInputs(context.host_directory, context.run_config).load_input(changes)
+    return _load_node_input(context, list_changes(read_commands(context.runtime_directory)), False)
 
 
 class NodeChangeFollower:
@@ -81,8 +89,7 @@ class NodeChangeFollower:
         self._limit_safe_time()
         branch_count = len(context.run_config.list_branches()) + len(changes)
         if len(sync.node.timeline.run_config.list_branches()) < branch_count:
-            inputs = ChangedInputs(context.host_directory, context.run_config)
-            sync.node.load_timeline(Timeline(inputs.load_input(changes, is_verified=True)))
+            sync.node.load_timeline(Timeline(_load_node_input(context, changes, True)))
         self._granted_count = len(changes)
         self.load_limit = self.change_time = self._load_time = NEVER
 

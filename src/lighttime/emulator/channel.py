@@ -24,7 +24,7 @@ from lighttime.protocol.range_vectors import (
     subtract_ranges,
 )
 from lighttime.protocol.timers import CallbackTimer
-from lighttime.scenario.timeline import Timeline
+from lighttime.scenario.timeline import Timeline, count_past_items
 
 # A batch that later segments can overtake is divided into at most this many frames. They are all
 # in flight together, so one per segment would take memory in proportion to the link's rate.
@@ -122,10 +122,7 @@ class Channel(Radio):
         tracker.horizons.append(LinkHorizon(run_config, self.link, 0))
         self._actual = ContactCursor(run_config.actual, self.link)
         self._loss = create_link_loss(run_config, self.link)
-        downtimes: list[tuple[int, int]] = [
-            (crash.time, crash.time + crash.downtime) for crash in timeline.list_crashes(self.peer)
-        ]
-        self._peer_downtimes = downtimes or None
+        self._peer_crashes = timeline.list_crashes(self.peer) or None
 
     def start_burst(self, burst: Burst) -> None:
         self._plan_frames(burst)
@@ -176,7 +173,7 @@ class Channel(Radio):
                 index = burst.find_segment(min(actual.start - 1, burst_end)) + 1
                 continue
             end_index = burst.end
-            if burst_end > actual.end or self._peer_downtimes is not None:
+            if burst_end > actual.end or self._peer_crashes is not None:
                 end_index, is_carried = self._find_boundary(burst, index, burst_end)
                 if not is_carried:
                     index = end_index
@@ -199,11 +196,14 @@ class Channel(Radio):
         actual.seek(end - 1)
         limit = min(actual.end, burst_end)
         latency = actual.delay + self._processing_delay
-        for crash_time, restart_time in self._peer_downtimes or []:
-            if end + latency < crash_time:
-                limit = min(limit, crash_time - latency - 1)
-            elif end + latency <= restart_time:
-                return burst.find_segment(min(limit, restart_time - latency)), False
+        if (crashes := self._peer_crashes) is not None:
+            past_count = count_past_items(crashes, end + latency)
+            if past_count:
+                restart_time: int = crashes[past_count - 1].time + crashes[past_count - 1].downtime
+                if end + latency <= restart_time:
+                    return burst.find_segment(min(limit, restart_time - latency)), False
+            if past_count < len(crashes):
+                limit = min(limit, crashes[past_count].time - latency - 1)
         return burst.find_segment(limit), True
 
     def _add_frames(self, burst: Burst, survivors: _PlannedFrame) -> None:

@@ -17,6 +17,7 @@ from lighttime.ledger.writer import LedgerWriter
 from lighttime.migrations.commits import migrate_commits
 from lighttime.migrations.routing_tables import migrate_routing_tables
 from lighttime.plan.constants import NEVER
+from lighttime.plan.model import IntArray
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog_table import BacklogTable
@@ -25,13 +26,16 @@ from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.messages import Batch, is_passive
 from lighttime.protocol.ltp.radio import Radio
+from lighttime.protocol.routing.cost_tables import release_table_ring
 from lighttime.protocol.timers import CallbackTimer, Scheduler, Timer
 from lighttime.scenario.pace import Pace
 from lighttime.scenario.run_config import PlanRevision, RunConfig
-from lighttime.scenario.timeline import Timeline
+from lighttime.scenario.timeline import Timeline, count_past_items
 from lighttime.store.interface import PayloadRange, Recovery, Store
 
 SEQUENCE_BITS: Final = 40
+# A successor that has decoded more store commits writes a snapshot, which bounds the next recovery.
+_MAX_REPLAYED_COMMIT_COUNT: Final = 32
 # A frame that waits to be sent: (peer, frame, real payload bytes).
 OutboundFrame = tuple[int, Frame, memoryview | list[PayloadRange] | None]
 
@@ -65,6 +69,7 @@ class EmulatedNode(ChannelOutput):
         if recovery is None:
             recovery = store.recover()
         state = DurableState(migrate_commits(recovery.records), applies_tentative=is_successor)
+        has_long_log = is_successor and len(recovery.records) > _MAX_REPLAYED_COMMIT_COUNT
         recovery.records.clear()  # frees the memory; `state` has a copy
         self.index = index
         self.now = state.time
@@ -110,7 +115,7 @@ class EmulatedNode(ChannelOutput):
         self.committer = Committer(
             store, self._journal, self._ledger, self.payloads.index, self.now
         )
-        self.committer.needs_snapshot = recovery.restored
+        self.committer.needs_snapshot = recovery.restored or has_long_log
         self.committer.max_lag = state.max_lag
         self._channels: dict[int, list[Channel]] = {}  # by peer, once used
         self._earliest_send_times: dict[int, int] = {}  # by peer
@@ -118,6 +123,8 @@ class EmulatedNode(ChannelOutput):
         pairs = state.values.get("busy_until", ())
         self._busy_times: dict[int, int] = dict(zip(pairs[::2], pairs[1::2], strict=True))
         self._delivered = state.delivered
+        # Of the known plan update. Those of the first plan stay cached for the next replay.
+        self._update_tables: dict[str, IntArray] = {}
         self.agent = self._create_agent()
         self.context: Context = self.agent.context
         self._traffic = Traffic(self.agent, self.payloads)
@@ -291,7 +298,8 @@ class EmulatedNode(ChannelOutput):
         revisions = timeline.list_revisions(self.index)
         for known in revisions:
             migrate_routing_tables(timeline.run_config.plan, known.routing_tables)
-        revision = [known for known in revisions if known.time <= time][-1]
+        revision = revisions[count_past_items(revisions, time) - 1]
+        self._update_tables = revision.routing_tables if revision.time else {}
         plan, settings = (
             timeline.build_known_plan(revision, time),
             timeline.get_stage(time).settings,
@@ -326,7 +334,7 @@ class EmulatedNode(ChannelOutput):
         while time < NEVER:
             timers.append((time, CallbackTimer(self.commit_if_requested)))
             time = timeline.find_next_stage(self.index, time)
-        stage_times = [stage.time for stage in timeline.stages]
+        stage_times = {stage.time for stage in timeline.stages}
         for later in timeline.list_revisions(self.index):
             if later.time > now and later.time not in stage_times:
                 timers.append((later.time, CallbackTimer(partial(self._apply_revision, later))))
@@ -336,8 +344,14 @@ class EmulatedNode(ChannelOutput):
         for index, (time, timer) in enumerate(timers):
             self.context.insert_timer(timer, time, index - len(timers))
 
+    def _replace_plan(self, revision: PlanRevision, time: int) -> None:
+        """Adopt the plan of `revision`, and free the cost tables of the update that it replaces."""
+        self.context.plan = self.timeline.build_known_plan(revision, time)
+        release_table_ring(self._update_tables)
+        self._update_tables = revision.routing_tables
+
     def _apply_revision(self, revision: PlanRevision) -> None:
-        self.context.plan = self.timeline.build_known_plan(revision, self.now)
+        self._replace_plan(revision, self.now)
         self.agent.apply_plan_update(revision.routing_tables)
         self._traffic.apply_plan_update()
 
@@ -355,13 +369,13 @@ class EmulatedNode(ChannelOutput):
                     transmitter.preempt()
                     channel.schedule.load_table(new.radio, channel.link)
                     channel.schedule.seek(self.now)
-        revisions = [item for item in timeline.list_revisions(self.index) if item.time == time]
+        revisions = timeline.list_stage_revisions(self.index, time)
         if not revisions:
             for neighbor in list(self.agent.neighbors.values()):
                 neighbor.apply_plan_update()
             return
         context.settings = new.settings
-        context.plan = timeline.build_known_plan(revisions[-1], time)
+        self._replace_plan(revisions[-1], time)
         if new.settings != old.settings:
             self.agent.load_settings(revisions[-1].routing_tables, old.settings)
         self.agent.apply_plan_update(revisions[-1].routing_tables)

@@ -17,6 +17,7 @@ from lighttime.plan.priority_changes import PriorityChange, PriorityTable
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings, validate_settings
 from lighttime.plan.units import format_duration
+from lighttime.protocol.routing.cost_tables import release_table_ring
 from lighttime.scenario.antenna_conflicts import remove_antenna_conflicts
 from lighttime.scenario.backlog import (
     check_backlog_deadlock,
@@ -156,6 +157,7 @@ def _plan_revision(
     flows = limit_fragment_sizes(revised_plan, settings, tables)
     raise_problems(check_traffic_limit(scenario, replace(plan, flows=flows), settings))
     tables[FRAGMENT_LIMITS_TABLE] = np.array([flow.max_fragment_size for flow in flows], np.int64)
+    release_table_ring(tables)
     return structs.replace(revision, routing_tables=tables)
 
 

@@ -172,6 +172,17 @@ def _create_file(path: Path, sync: bool) -> Iterator[BinaryIO]:
             os.fsync(file.fileno())
 
 
+def _write_array(file: BinaryIO, parts: list[NDArray[Any]]) -> None:
+    """Write one array, or the concatenation of several arrays of bytes, without a copy of them."""
+    if len(parts) == 1:
+        # Given a real file, NumPy reports a partial write without its `errno`, such as ENOSPC.
+        np.save(SimpleNamespace(write=file.write), parts[0], allow_pickle=False)
+        return
+    header = {"descr": "|u1", "fortran_order": False, "shape": (sum(map(len, parts)),)}
+    np.lib.format.write_array_header_1_0(file, header)
+    file.writelines(part.data for part in parts)
+
+
 def save_run_config(
     run_config: RunConfig, directory: Path, base: RunConfig | None = None, *, sync: bool = False
 ) -> None:
@@ -200,14 +211,14 @@ def save_run_config(
         manifest["base_columns"] = base_names
     packer = _ArrayPacker(base_columns)
     encoded = msgspec.json.encode(manifest, enc_hook=packer.add_array)
+    parts_by_name = {name: [array] for name, array in arrays.items()}
     if packer.parts:
-        arrays[_PACKED_NAME] = np.concatenate(packer.parts)
+        parts_by_name[_PACKED_NAME] = packer.parts
     checksums = {_MANIFEST_NAME: xxh3_128(encoded).hexdigest()}
-    for name, array in arrays.items():
+    for name, parts in parts_by_name.items():
         path = directory / f"{name}.npy"
         with _create_file(path, sync) as file:
-            # Given a real file, NumPy reports a partial write without its `errno`, such as ENOSPC.
-            np.save(SimpleNamespace(write=file.write), array, allow_pickle=False)
+            _write_array(file, parts)
         checksums[path.name] = _compute_checksum(path)
     with _create_file(directory / CHECKSUMS_NAME, sync) as file:
         file.write(msgspec.json.encode(checksums))

@@ -24,7 +24,7 @@ from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
 from lighttime.protocol.routing.cost_tables import estimate_ring_size
-from lighttime.scenario.run_config import PayloadMode
+from lighttime.scenario.run_config import PayloadMode, PlanRevision
 from lighttime.solvers.traffic_profile import (
     RouteSample,
     count_ranges,
@@ -64,6 +64,7 @@ _NEIGHBOR_MEMORY: Final = 25_000  # per node and neighbor
 _RECORD_NODE_MEMORY: Final = 150
 _MAX_NODE_MEMORY_GROWTH: Final = 4_000_000
 _INPUT_ROW_MEMORY: Final = 600  # per contact or listed submission, while loading
+_REVISED_ROW_MEMORY: Final = 400  # per contact of each revision, with its routing tables
 _RECORD_EVIDENCE_SIZE: Final = 7.5  # which decides the number of audit workers
 _RECORD_AUDIT_MEMORY: Final = 250  # without workers
 # Further workers get smaller tasks.
@@ -230,7 +231,9 @@ class ResourceModel:
         payload_mode: PayloadMode,
         settings: Settings | None = None,
         is_paced: bool = False,
+        revisions: Sequence[PlanRevision] = (),
     ) -> None:
+        self._revised_row_count = sum(len(item.contacts.start) for item in revisions)
         self._is_paced = is_paced
         self._plan, settings = plan, settings or Settings()
         self._fragment_costs = _estimate_fragment_costs(plan, settings)
@@ -258,6 +261,7 @@ class ResourceModel:
         fragment_memory, fragment_disk = self._fragment_costs[nodes].sum(axis=0)
         file_size, stored_size, max_file_size = self._payload_sizes[:, nodes].sum(axis=1)
         base_memory = _LAUNCHER_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count
+        base_memory += _REVISED_ROW_MEMORY * self._revised_row_count
         state_memory = fragment_memory + _NEIGHBOR_MEMORY * self._neighbor_counts[nodes].sum()
         state_memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
         discards_pages = count >= MIN_TEMPLATE_PROCESS_COUNT and not self._is_paced
@@ -276,7 +280,7 @@ class ResourceModel:
         node_disk = _NODE_DISK + _RECORD_DISK * records
         node_disk += min(_RECORD_LOG_DISK * records, _MAX_LOG_DISK)
         disk = node_disk * (count + mirror_count) + fragment_disk + payload_size
-        disk += _CONTACT_DISK * len(self._plan.contacts.start)
+        disk += _CONTACT_DISK * (len(self._plan.contacts.start) + self._revised_row_count)
         neighbor_count = int(self._neighbor_counts[nodes].max(initial=0))
         return ResourceEstimate(
             descriptor_count=count_required_descriptors(neighbor_count),
@@ -297,10 +301,11 @@ def estimate_resources(
     payload_mode: PayloadMode = "real",
     nodes: Sequence[int] | None = None,
     settings: Settings | None = None,
+    revisions: Sequence[PlanRevision] = (),
 ) -> ResourceEstimate:
     """Estimate the peak needs of `nodes` (default: all) as processes on one machine."""
     nodes = range(len(plan.nodes)) if nodes is None else nodes
-    return ResourceModel(plan, payload_mode, settings).estimate_nodes(nodes)
+    return ResourceModel(plan, payload_mode, settings, revisions=revisions).estimate_nodes(nodes)
 
 
 def check_resources(estimate: ResourceEstimate, machine: Machine, name: str) -> PreflightResult:

@@ -158,7 +158,9 @@ def create_layout(
 def create_resource_model(run_config: RunConfig) -> ResourceModel:
     plan = replace(run_config.plan, contacts=run_config.actual)  # outages fill the stores
     is_paced = run_config.speed is not None
-    return ResourceModel(plan, run_config.payload_mode, run_config.settings, is_paced)
+    return ResourceModel(
+        plan, run_config.payload_mode, run_config.settings, is_paced, run_config.revisions
+    )
 
 
 def place_on_hosts(input_directory: Path, hosts_file: HostsFile) -> list[str]:

@@ -59,7 +59,7 @@ from lighttime.transport.tls import get_tls_context
 def _load_input(directory: Path, key: bytes | None) -> tuple[RunConfig, StateCodec | None]:
     """It is cached, so that a rollback forks the nodes at once."""
     run_config = load_run_config(directory)
-    share_cost_tables(run_config.routing_tables)
+    share_cost_tables(run_config)
     EmulatedNode(run_config, 0, MemoryStore())  # fills the caches of the plan
     is_unpaced = run_config.speed is None or run_config.fast_forward
     return run_config, create_codec(run_config, directory, key) if is_unpaced else None

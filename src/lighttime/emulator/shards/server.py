@@ -131,11 +131,7 @@ def _run_children(request: ShardRequest) -> int:
     run_config = files.select_input(request.run_config) if files else request.run_config
     assert run_config
     shard_count, node_count = len(request.row_mailboxes), len(request.owners)
-    for tables in [
-        run_config.routing_tables,
-        *(item.routing_tables for item in run_config.revisions),
-    ]:
-        share_cost_tables(tables)
+    share_cost_tables(run_config)
     EmulatedNode(run_config, 0, MemoryStore())  # fills the caches of the plan
     table = round_kernels.create_round_table(shard_count, node_count)
     table.progress_times[:] = files.snapshot.time if files else 0

@@ -6,6 +6,7 @@ A table depends only on the plan, so no route depends on which process built it,
 import mmap
 import threading
 import weakref
+from collections.abc import Sequence
 from contextlib import AbstractContextManager
 from typing import Final
 
@@ -45,7 +46,8 @@ _MIN_MAPPED_LENGTH: Final = 1 << 15  # malloc reuses a shorter workspace without
 _KEYS_PER_TARGET: Final = 64  # directory entries, for nodes that are at different plan times
 _PHASE_COUNT: Final = 89
 _PHASE_STEP: Final = 55
-_HEADER_LENGTH: Final = 2  # key and length
+_HEADER_LENGTH: Final = 3  # revision, key and length
+_REVISION_STEP: Final = 22  # in the directory, so that coexisting revisions rarely share an entry
 
 
 def estimate_ring_size(node_count: int) -> int:
@@ -62,30 +64,42 @@ def _map_array(length: int) -> IntArray:
     return np.frombuffer(mmap.mmap(-1, length * _ELEMENT_SIZE, mmap.MAP_PRIVATE), dtype=np.int64)
 
 
+def _compute_ring_lengths(tables: dict[str, IntArray]) -> tuple[int, int]:
+    """Return the least and the preferred capacity of a ring for `tables`."""
+    entry_counts, node_count = tables["targets"][MIN_ENTRY_COUNT], tables["nodes"].shape[1] - 1
+    target_count = len(entry_counts)
+    mean_length = compute_table_length(node_count, 2 * int(entry_counts.mean()))
+    max_length = compute_table_length(node_count, _count_max_labels(int(entry_counts.max())))
+    length_limit = max(_MAX_RING_LENGTH, _MAX_RING_LENGTH_PER_NODE * target_count // 2)
+    length = min(length_limit, _TABLES_PER_TARGET * target_count * mean_length)
+    return _TABLES_PER_TARGET * max_length, max(length, _TABLES_PER_TARGET * max_length)
+
+
+def _get_directory_index(target: int, key: int, revision: int) -> int:
+    offset = key + revision % _KEYS_PER_TARGET * _REVISION_STEP
+    return 1 + target * _KEYS_PER_TARGET + offset % _KEYS_PER_TARGET
+
+
 class TableRing:
     """A ring buffer of tables. Writers hold `lock`; readers check afterwards for an overwrite.
 
     Element 0 is the position up to which the ring is reserved, and a directory of positions
-    follows. Positions only grow. A writer that dies leaves no directory entry.
+    follows. Positions only grow. A writer that dies leaves no directory entry. A ring can serve
+    several revisions of a plan, each with a number that all its users agree on.
     """
 
     def __init__(
-        self, tables: dict[str, IntArray], lock: AbstractContextManager[object] | None
+        self, target_count: int, capacity: int, lock: AbstractContextManager[object] | None
     ) -> None:
-        entry_counts, node_count = tables["targets"][MIN_ENTRY_COUNT], tables["nodes"].shape[1] - 1
-        target_count = len(entry_counts)
-        mean_length = compute_table_length(node_count, 2 * int(entry_counts.mean()))
-        max_length = compute_table_length(node_count, _count_max_labels(int(entry_counts.max())))
-        length_limit = max(_MAX_RING_LENGTH, _MAX_RING_LENGTH_PER_NODE * target_count // 2)
-        length = min(length_limit, _TABLES_PER_TARGET * target_count * mean_length)
-        self._capacity: int = max(length, _TABLES_PER_TARGET * max_length)
+        self._target_count = target_count
+        self._capacity: int = capacity
         self._base: int = 1 + target_count * _KEYS_PER_TARGET
         self._lock: AbstractContextManager[object] = lock or threading.Lock()
-        self._is_shared = lock is not None
+        self.is_shared = lock is not None
         length = self._base + self._capacity
         self._array: IntArray = (
             np.frombuffer(map_shared_memory(length * _ELEMENT_SIZE), np.int64)
-            if self._is_shared
+            if self.is_shared
             else _map_array(length)
         )
         self._elements = self._array.data
@@ -93,14 +107,20 @@ class TableRing:
 
     def use_huge_pages(self) -> None:
         """Save each process that shares the ring its page faults and page tables."""
-        if self._is_shared:
+        if self.is_shared:
             collapse_shared_memory(self._elements.cast("B"))
 
-    def find_table(self, target: int, key: int) -> tuple[IntArray, int]:
+    def can_hold(self, tables: dict[str, IntArray]) -> bool:
+        has_targets = bool(tables["targets"].shape[1] == self._target_count)
+        return has_targets and _compute_ring_lengths(tables)[0] <= self._capacity
+
+    def find_table(self, target: int, key: int, revision: int = 0) -> tuple[IntArray, int]:
         """Return a table and its position, or (NO_TABLE, 0)."""
-        position: int = self._elements[1 + target * _KEYS_PER_TARGET + key % _KEYS_PER_TARGET]
+        position: int = self._elements[_get_directory_index(target, key, revision)]
         start = self._base + position % self._capacity + _HEADER_LENGTH
         if not self.is_intact(position) or self._elements[start - 2] != key:
+            return NO_TABLE, 0
+        if self._elements[start - 3] != revision:
             return NO_TABLE, 0
         return self._array[start : start + self._elements[start - 1]], position
 
@@ -110,12 +130,12 @@ class TableRing:
 
     def is_intact(self, position: int) -> bool:
         """Return whether all reads so far of the table at `position` were valid."""
-        if self._is_shared:  # otherwise the interpreter lock orders the threads' accesses
+        if self.is_shared:  # otherwise the interpreter lock orders the threads' accesses
             fence_memory()
         end: int = self._elements[0]
         return end - position <= self._capacity
 
-    def add_table(self, target: int, key: int, table: IntArray) -> None:
+    def add_table(self, target: int, key: int, table: IntArray, revision: int = 0) -> None:
         length = _HEADER_LENGTH + len(table)
         with self._lock:
             position = self._elements[0]
@@ -124,26 +144,55 @@ class TableRing:
             self._elements[0] = position + length
             fence_memory()
             start = self._base + position % self._capacity
-            self._array[start : start + _HEADER_LENGTH] = key, len(table)
+            self._array[start : start + _HEADER_LENGTH] = revision, key, len(table)
             self._array[start + _HEADER_LENGTH : start + length] = table
             fence_memory()
-            self._elements[1 + target * _KEYS_PER_TARGET + key % _KEYS_PER_TARGET] = position
+            self._elements[_get_directory_index(target, key, revision)] = position
 
 
-_RINGS: Final[dict[int, TableRing]] = {}  # by the identity of a live "targets" table
+# A ring and the revision's number in it, by the identity of a live "targets" table.
+_RINGS: Final[dict[int, tuple[TableRing, int]]] = {}
+
+
+def _register_ring(tables: dict[str, IntArray], ring: TableRing, revision: int) -> None:
+    key = id(tables["targets"])
+    weakref.finalize(tables["targets"], _RINGS.pop, key, None)
+    _RINGS[key] = ring, revision
 
 
 def create_table_ring(
-    tables: dict[str, IntArray], lock: AbstractContextManager[object] | None = None
+    tables: dict[str, IntArray],
+    lock: AbstractContextManager[object] | None = None,
+    revised_tables: Sequence[dict[str, IntArray]] = (),
 ) -> TableRing:
-    """Create the cache of the routers of `tables`.
+    """Create one cache for the routers of `tables`, and of all `revised_tables` of their plan.
 
     With a `lock` that excludes other processes, the processes forked afterwards share the cache.
     """
-    key = id(tables["targets"])
-    weakref.finalize(tables["targets"], _RINGS.pop, key, None)
-    ring = _RINGS[key] = TableRing(tables, lock)
+    revisions = [tables, *revised_tables]
+    capacity = max([_compute_ring_lengths(item)[1] for item in revisions])
+    ring = TableRing(tables["targets"].shape[1], capacity, lock)
+    for revision, item in enumerate(revisions):
+        _register_ring(item, ring, revision)
     return ring
+
+
+def join_table_ring(
+    tables: dict[str, IntArray], first_tables: dict[str, IntArray], revision: int
+) -> None:
+    """Let `tables` use the shared ring of `first_tables` as `revision`, unless it is too small."""
+    entry = _RINGS.get(id(first_tables.get("targets")))
+    if entry is None or "targets" not in tables or id(tables["targets"]) in _RINGS:
+        return
+    if entry[0].is_shared and entry[0].can_hold(tables):
+        _register_ring(tables, entry[0], revision)
+
+
+def release_table_ring(tables: dict[str, IntArray]) -> None:
+    """Free an unshared ring of `tables` once its present routers are gone."""
+    key = id(tables.get("targets"))
+    if key in _RINGS and not _RINGS[key][0].is_shared:
+        del _RINGS[key]
 
 
 class CostTables:
@@ -157,7 +206,9 @@ class CostTables:
     ) -> None:
         self.keeps_workspace = keeps_workspace
         self._workspace: IntArray = NO_TABLE
-        self.ring = _RINGS.get(id(tables["targets"])) or create_table_ring(tables)
+        ring, revision = _RINGS.get(id(tables["targets"])) or (create_table_ring(tables), 0)
+        self.ring: TableRing = ring
+        self._revision: int = revision
         self._tables = tables
         self._targets = tables["targets"]
         self._processing_delay = processing_delay
@@ -169,8 +220,8 @@ class CostTables:
         return CostTables, (self._tables, self._processing_delay, self.keeps_workspace)
 
     def has_current_ring(self) -> bool:
-        """Return False if `create_table_ring` has since replaced `ring`."""
-        return _RINGS.get(id(self._targets)) is self.ring
+        """Return False if `create_table_ring` has since replaced `ring`, or it was released."""
+        return _RINGS.get(id(self._targets)) == (self.ring, self._revision)
 
     def get_table(
         self, destination: int, hop_cost: int, time: int, is_distant: bool = False
@@ -186,11 +237,11 @@ class CostTables:
         epoch = (time + phase) // duration
         key = 2 * epoch + int(is_distant)
         while True:
-            table, position = self.ring.find_table(target, key)
+            table, position = self.ring.find_table(target, key, self._revision)
             if position:
                 return table, position
             table = self._build_table(target, epoch * duration - phase, is_distant)
-            self.ring.add_table(target, key, table)
+            self.ring.add_table(target, key, table, self._revision)
 
     def select_targets(self, nodes: list[int], part: int, part_count: int) -> IntArray:
         """Return the forecast's targets that have a source in `nodes`, or have had a table.
