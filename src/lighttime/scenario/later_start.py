@@ -76,20 +76,30 @@ def drop_superseded_revisions(revisions: list[PlanRevision]) -> list[PlanRevisio
     return revisions if len(revisions) > 1 else []
 
 
-def _shift_revisions(revisions: list[PlanRevision], start: int) -> list[PlanRevision]:
+def _shift_revisions(
+    revisions: list[PlanRevision], start: int, previous: Scenario | None
+) -> list[PlanRevision]:
+    known: dict[tuple[int, int], PlanRevision] = {}  # by the identity of the unshifted tables
+    if previous and previous.uncut:
+        pairs = zip(previous.uncut.revisions[::-1], previous.revisions[::-1], strict=False)
+        known = {(id(item.contacts), id(item.scheduled)): result for item, result in pairs}
     shifted: list[PlanRevision] = []
     for revision in revisions:
-        time, contacts = (
-            _shift_time(revision.time, start),
-            _shift_contacts(revision.contacts, start),
-        )
-        scheduled = revision.scheduled and _shift_scheduled_contacts(revision.scheduled, start)
+        if result := known.get((id(revision.contacts), id(revision.scheduled))):
+            contacts, scheduled = result.contacts, result.scheduled
+        else:
+            contacts = _shift_contacts(revision.contacts, start)
+            scheduled = revision.scheduled and _shift_scheduled_contacts(revision.scheduled, start)
+        time = _shift_time(revision.time, start)
         shifted.append(PlanRevision(time, revision.nodes, contacts, scheduled=scheduled))
     return drop_superseded_revisions(shifted)
 
 
-def shift_scenario(scenario: Scenario, start: int) -> Scenario:
-    """Return `scenario` without what precedes `start`, and with all times earlier by `start`."""
+def shift_scenario(scenario: Scenario, start: int, previous: Scenario | None = None) -> Scenario:
+    """Return `scenario` without what precedes `start`, and with all times earlier by `start`.
+
+    `previous` is an earlier result for `start`, whose unchanged revisions are reused.
+    """
     if not start:
         return scenario
     uncut = UncutContacts(start, scenario.plan.contacts, scenario.plan.schedule, scenario.revisions)
@@ -107,7 +117,7 @@ def shift_scenario(scenario: Scenario, start: int) -> Scenario:
         actual=scenario.actual and _shift_contacts(scenario.actual, start),
         faults=_shift_faults(scenario.faults, start),
         crashes=_shift_crashes(scenario.crashes, start),
-        revisions=_shift_revisions(scenario.revisions, start),
+        revisions=_shift_revisions(scenario.revisions, start, previous),
         uncut=uncut,
     )
 

@@ -1,18 +1,19 @@
 """The products, or submissions, that a change drops or gives another priority."""
 
+import weakref
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from itertools import pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import structs
-from numpy.typing import NDArray
 
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES
 from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Flow, IntArray, Plan
-from lighttime.plan.overrides import matches_pattern
+from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.priority_changes import PriorityChange, PriorityTable
 from lighttime.plan.submissions import attach_submissions
 from lighttime.scenario.formats.times import describe_plan_time
@@ -42,13 +43,45 @@ def list_product_names(flow: Flow) -> list[str]:
     return [*map(flow.get_submission_name, range(flow.count_submissions(NEVER)))]
 
 
-def _match_rows(rule: ProductTable, flow: Flow) -> NDArray[np.bool_]:
-    """Return which rows of the listed `flow` match `rule`."""
-    is_match = np.full(flow.count_submissions(NEVER), _matches_flow(rule, flow))
-    if rule.name is not None and is_match.any():
+class _NameIndex:
+    """The rows of a submissions list, in the order of their names."""
+
+    def __init__(self, flow: Flow) -> None:
         names = list_product_names(flow)
-        is_match[:] = [bool(name) and matches_pattern(rule.name, name) for name in names] or False
-    return is_match
+        rows = sorted((row for row, name in enumerate(names) if name), key=names.__getitem__)
+        self._names, self._rows = [names[row] for row in rows], np.array(rows, np.int64)
+        self._matches: dict[str, IntArray] = {}  # by pattern
+
+    def find_rows(self, pattern: str) -> IntArray:
+        """Return the rows that match `pattern`. Only names with its literal prefix are compared."""
+        if pattern not in self._matches:
+            prefix, wildcard, _ = pattern.partition(WILDCARD)
+            first = bisect_left(self._names, prefix)
+            length = len(prefix) if wildcard else None
+            end = bisect_right(self._names, prefix, first, key=lambda name: name[:length])
+            rows = self._rows[first:end]
+            if wildcard:
+                rows = rows[[matches_pattern(pattern, name) for name in self._names[first:end]]]
+            self._matches[pattern] = rows
+        return self._matches[pattern]
+
+
+# By the identity of a live `SubmissionList.name_bounds`, and the number of its submissions.
+_NAME_INDEXES: Final[dict[tuple[int, int], _NameIndex]] = {}
+
+
+def _match_rows(rule: ProductTable, flow: Flow) -> IntArray:
+    """Return the rows of the listed `flow` that match `rule`, in any order."""
+    assert flow.submissions
+    if not _matches_flow(rule, flow):
+        return np.arange(0)
+    bounds, count = flow.submissions.name_bounds, flow.count_submissions(NEVER)
+    if rule.name is None or bounds is None:
+        return np.arange(count if rule.name is None else 0)
+    if (index := _NAME_INDEXES.get(key := (id(bounds), count))) is None:
+        index = _NAME_INDEXES[key] = _NameIndex(flow)
+        weakref.finalize(bounds, _NAME_INDEXES.pop, key, None)
+    return index.find_rows(rule.name)
 
 
 def _count_past_rows(flow: Flow, time: int) -> int:
@@ -62,9 +95,9 @@ def count_matches(rule: ProductTable, flows: Sequence[Flow], time: int) -> tuple
     for flow in flows:
         first = _count_past_rows(flow, NEVER if flow.is_backlog and rule.drop else time)
         if flow.submissions:
-            is_match = _match_rows(rule, flow)
-            past_count += int(is_match[:first].sum())
-            total_count += int(is_match.sum())
+            rows = _match_rows(rule, flow)
+            past_count += int((rows < first).sum())
+            total_count += len(rows)
         elif rule.name is None and _matches_flow(rule, flow):
             past_count += first
             total_count += flow.count_submissions(NEVER)
@@ -125,8 +158,9 @@ def list_priority_changes(
             priorities[first:end] = priority
         was_unchanged = priorities == _UNCHANGED
         for rule in flow_rules:
-            is_match = _match_rows(rule, flow)[:count] if flow.submissions else rule.name is None
-            priorities[is_match] = PRIORITY_NAMES.index(rule.priority)
+            is_whole = rule.name is None
+            rows = _match_rows(rule, flow) if flow.submissions else np.flatnonzero([is_whole])
+            priorities[rows[rows < count]] = PRIORITY_NAMES.index(rule.priority)
         priorities[was_unchanged & (priorities == flow.priority)] = _UNCHANGED
         starts = [0, *(np.flatnonzero(np.diff(priorities)) + 1).tolist()]
         changes += [
@@ -166,7 +200,8 @@ def _split_flow(
         }
     priorities = np.full(count, flow.priority)
     for rule, value in zip(rules, values, strict=True):
-        priorities[first:][_match_rows(rule, flow)[first:]] = value
+        rows = _match_rows(rule, flow)
+        priorities[rows[rows >= first]] = value
     if (priorities == flow.priority).all():
         return {flow.priority: (flow, range(count))}
     return {

@@ -1,8 +1,7 @@
 """Plan updates: the schedule that results from them, and what each node knows of it when."""
 
 from dataclasses import replace
-from functools import reduce
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
@@ -17,7 +16,11 @@ from lighttime.scenario.contact_list import (
     reindex_contacts,
 )
 from lighttime.scenario.intervals import overlay_contacts, splice_contacts, subtract_contacts
+from lighttime.scenario.prefix_folds import PrefixFold
 from lighttime.scenario.run_config import PlanRevision
+
+_MERGED_CONTACTS: Final = PrefixFold[ContactTable]()
+_SENDER_KNOWN_CONTACTS: Final = PrefixFold[ContactTable]()
 
 
 class PlanUpdate(NamedTuple):
@@ -67,17 +70,32 @@ def find_sender_known_contacts(plan: Plan, revisions: list[PlanRevision]) -> Con
     """
     if not (revisions and any(node.antennas for node in plan.nodes)):
         return plan.contacts
-    contacts = plan.contacts
-    for revision in revisions:
+
+    def splice_revision(contacts: ContactTable, index: int) -> ContactTable:
+        revision = revisions[index]
         is_revised = np.isin(plan.link_source, revision.nodes or []) | (revision.nodes is None)
-        contacts = _splice_contacts(contacts, revision.contacts, revision.time, is_revised)
-    return contacts
+        return _splice_contacts(contacts, revision.contacts, revision.time, is_revised)
+
+    return _SENDER_KNOWN_CONTACTS.fold_tables(
+        [revision.contacts for revision in revisions],
+        [(revision.time, revision.nodes) for revision in revisions],
+        lambda: splice_revision(revisions[0].contacts, 0),  # all nodes know it from time 0
+        splice_revision,
+    )
 
 
 def merge_revisions(plan: Plan, revisions: list[PlanRevision]) -> Plan:
     """Return `plan` with all contact time that it or any of `revisions` plans."""
-    tables = (revision.contacts for revision in revisions)
-    return replace(plan, contacts=reduce(overlay_contacts, tables, plan.contacts))
+    if not revisions:
+        return plan
+    tables = [revision.contacts for revision in revisions]
+    merged = _MERGED_CONTACTS.fold_tables(
+        tables,
+        [None] * len(tables),
+        lambda: tables[0],
+        lambda table, index: overlay_contacts(table, tables[index]),
+    )
+    return replace(plan, contacts=overlay_contacts(plan.contacts, merged))
 
 
 def describe_absent_additions(

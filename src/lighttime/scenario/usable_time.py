@@ -25,8 +25,13 @@ from lighttime.scenario.model import Scenario
 from lighttime.scenario.revisions import merge_revisions
 
 
-def reduce_to_usable_time(scenario: Scenario, default_acquisition_time: int = 0) -> Scenario:
-    """Apply `antennas` and acquisition times to `scenario`, whose contacts are as scheduled."""
+def reduce_to_usable_time(
+    scenario: Scenario, default_acquisition_time: int = 0, previous: Scenario | None = None
+) -> Scenario:
+    """Apply `antennas` and acquisition times to `scenario`, whose contacts are as scheduled.
+
+    `previous` is an earlier result for the same nodes, whose unchanged revisions are reused.
+    """
     plan, actual = scenario.plan, scenario.actual
     if scenario.revisions:
         wired_links = find_wired_links(merge_revisions(plan, scenario.revisions))
@@ -49,10 +54,15 @@ def reduce_to_usable_time(scenario: Scenario, default_acquisition_time: int = 0)
         tracked = subtract_contacts(table, blocked)
         return remove_acquisitions(tracked, tracked), Schedule(table, blocked, wired_links)
 
-    revisions = []
+    revisions, reduced = [], {}
+    if previous and np.array_equal(find_wired_links(previous.plan), wired_links):
+        reduced = {id(item.scheduled): item.contacts for item in previous.revisions}
     for revision in scenario.revisions:
-        usable, schedule = reduce_contacts(revision.contacts)
-        revisions.append(structs.replace(revision, contacts=usable, scheduled=schedule.contacts))
+        scheduled = revision.contacts
+        if (usable := reduced.get(id(scheduled))) is None:
+            usable, schedule = reduce_contacts(scheduled)
+            scheduled = schedule.contacts
+        revisions.append(structs.replace(revision, contacts=usable, scheduled=scheduled))
     usable, schedule = reduce_contacts(plan.contacts)
     return replace(
         scenario,
@@ -83,5 +93,6 @@ def change_schedule(scenario: Scenario, change: Callable[[Scenario], Scenario]) 
 
     `change` gets the times of the scenario's files, which are later by `scenario.start`.
     """
-    changed = change(restore_schedule(restore_start(scenario)))
-    return shift_scenario(reduce_to_usable_time(changed), scenario.start)
+    uncut = restore_start(scenario)
+    changed = reduce_to_usable_time(change(restore_schedule(uncut)), previous=uncut)
+    return shift_scenario(changed, scenario.start, scenario)
