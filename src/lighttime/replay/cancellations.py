@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lighttime.plan.arrays import expand_counts
+from lighttime.plan.arrays import find_covered
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import ContactTable, FloatArray, IntArray
 from lighttime.protocol.ltp.parameters import HopParameters
@@ -210,7 +210,7 @@ class CancelledSubmissions:
         hops = _find_impaired_hops(run_config, contacts) if contacts else ()
         self._hop_keys = np.array([_compute_keys(*hop) for hop in np.array([*hops])], np.int64)
         self._transfers = [np.zeros((len(_COLUMNS), 0), np.int64)]
-        self._keys = np.zeros(0, np.int64)
+        self._first_keys = self._end_keys = np.zeros(0, np.int64)  # of the ranges, each sorted
         self.first_session: CancelledSession | None = None
 
     def __bool__(self) -> bool:
@@ -240,11 +240,13 @@ class CancelledSubmissions:
             for starts in times, times + outbound.find_waits(times):
                 cancellations = _simulate_sessions(outbound, inbound, starts, sizes[rows], seed)
                 ends[rows] = np.minimum(ends[rows], cancellations)
-        rows, offsets = expand_counts(counts * np.isfinite(ends)[indexes])
-        self._keys = _compute_keys(streams[rows], firsts[rows] + offsets)
-        if len(rows):
+        rows = np.flatnonzero(counts * np.isfinite(ends)[indexes])
+        first_keys = _compute_keys(streams[rows], firsts[rows])
+        self._first_keys, self._end_keys = np.sort(first_keys), np.sort(first_keys + counts[rows])
+        if len(self._first_keys):
             node, peer, start = blocks[:3, ends.argmin()].tolist()
             self.first_session = CancelledSession(node, peer, start, int(ends.min()))
 
     def contains(self, flows: IntArray, sequence_numbers: IntArray) -> NDArray[np.bool_]:
-        return np.isin(_compute_keys(flows, sequence_numbers), self._keys)
+        keys = _compute_keys(flows, sequence_numbers)
+        return find_covered(self._first_keys, self._end_keys, keys)

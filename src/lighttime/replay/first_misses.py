@@ -3,9 +3,10 @@
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lighttime.ledger import schema
-from lighttime.plan.arrays import expand_counts
+from lighttime.plan.arrays import find_covered, sort_unique
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray, Plan
 from lighttime.replay.outcome import FirstMisses
@@ -40,11 +41,15 @@ def _select_misses(rows: IntArray) -> IntArray:
     return rows.compress(is_miss, axis=0)
 
 
-def _list_submissions(rows: IntArray, flow_count: int) -> tuple[IntArray, IntArray]:
-    """Return the index in `rows`, and a key, of each submission of a flow that they name."""
+def _select_flow_rows(rows: IntArray, flow_count: int) -> IntArray:
+    return rows[rows[:, 2] < flow_count]
+
+
+def _compute_key_ranges(rows: IntArray) -> IntArray:
+    """Return the first key, and the end key, of the submissions that each of `rows` names."""
     stream, first, count = rows[:, 2:5].T
-    indexes, offsets = expand_counts(count * (stream < flow_count))
-    return indexes, (stream[indexes] << _SEQUENCE_BITS) + first[indexes] + offsets
+    keys = (stream << _SEQUENCE_BITS) + first
+    return np.array([keys, keys + count])
 
 
 class FirstMissMeter:
@@ -52,15 +57,16 @@ class FirstMissMeter:
         self._plan = plan
         self._interval_length = find_interval_end(plan.end, 0)
         self._candidates = [np.empty((0, schema.ROW_WIDTH), np.int64)]
-        self._deliveries = [np.empty(0, np.int64)]
+        self._deliveries = [np.empty((2, 0), np.int64)]  # see `_compute_key_ranges`
         self._airtime = np.zeros((INTERVAL_COUNT + 1, schema.USE_CONTROL_RESEND + 1), np.int64)
 
     def add_rows(self, rows: IntArray) -> None:
-        self._candidates.append(_select_misses(rows))
+        flow_count = len(self._plan.flows)
+        self._candidates.append(_select_flow_rows(_select_misses(rows), flow_count))
         deliveries, bursts = (
             rows[rows[:, 1] == kind] for kind in (schema.DELIVER, schema.TRANSMIT)
         )
-        self._deliveries.append(_list_submissions(deliveries, len(self._plan.flows))[1])
+        self._deliveries.append(_compute_key_ranges(_select_flow_rows(deliveries, flow_count)))
         use, start, stop = (_get_column(bursts, schema.TRANSMIT, name) for name in _BURST_FIELDS)
         np.add.at(self._airtime, (bursts[:, 0] // self._interval_length, use), stop - start)
 
@@ -71,17 +77,25 @@ class FirstMissMeter:
         duplicate.
         """
         rows, plan_end = np.concatenate(self._candidates), self._plan.end
-        indexes, keys = _list_submissions(rows, len(self._plan.flows))
-        is_missed = ~np.isin(keys, np.concatenate(self._deliveries))
-        rows, keys = rows[indexes[is_missed]], keys[is_missed]
-        end = find_interval_end(plan_end, int(rows[:, 0].min(initial=NEVER)))
-        if not len(rows) or min(end, plan_end) > plan_time:
+        ranges, delivered = _compute_key_ranges(rows), np.hstack(self._deliveries)
+        # The submissions between two adjacent bounds are in the same records.
+        bounds = sort_unique(np.hstack([ranges, delivered]).ravel())
+        is_delivered = find_covered(np.sort(delivered[0]), np.sort(delivered[1]), bounds[:-1])
+        missed_counts = np.diff(bounds) * ~is_delivered
+        first_sums, end_sums = np.append(0, missed_counts.cumsum())[bounds.searchsorted(ranges)]
+        is_missed = end_sums > first_sums
+        end = find_interval_end(plan_end, int(rows[is_missed, 0].min(initial=NEVER)))
+        if not is_missed.any() or min(end, plan_end) > plan_time:
             return None
+
+        def count_misses(is_selected: NDArray[np.bool_]) -> int:
+            starts, ends = np.sort(ranges[:, is_selected & (rows[:, 0] < end)])
+            return int(missed_counts[find_covered(starts, ends, bounds[:-1])].sum())
+
         is_expired = rows[:, 1] == schema.EXPIRE
         is_blocked = _get_column(rows, schema.EXPIRE, "state") == schema.STATE_NEIGHBOR_FULL
-        refused_count, expired_count, blocked_count = (
-            len(np.unique(keys[mask & (rows[:, 0] < end)]))
-            for mask in (~is_expired, is_expired, is_expired & is_blocked)
+        refused_count, expired_count, blocked_count = map(
+            count_misses, (~is_expired, is_expired, is_expired & is_blocked)
         )
         airtime_by_use = self._airtime[: end // self._interval_length].sum(axis=0)
         share = float(airtime_by_use[[*_RESEND_USES]].sum() / max(1, airtime_by_use.sum()))

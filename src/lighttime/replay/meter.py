@@ -17,7 +17,7 @@ from lighttime.ledger.schema import (
     TRANSMIT,
     USE_FIRST,
 )
-from lighttime.plan.arrays import expand_counts
+from lighttime.plan.arrays import expand_in_chunks
 from lighttime.plan.constants import MILLISECOND, NEVER, PRIORITY_NAMES
 from lighttime.plan.model import IntArray
 from lighttime.plan.submissions import SubmissionIndex
@@ -31,6 +31,7 @@ from lighttime.scenario.run_config import RunConfig
 
 MEASURED_KINDS: Final = (COMMIT, CRASH, DELIVER, END, FORWARD, TRANSMIT)
 CRITICAL_PASSES_PER_PRIORITY: Final = 64
+_MAX_EXPANDED_COUNT: Final = 1 << 16  # submissions at a time; each takes about 125 B
 _SHARE_UNIT: Final = 1e-6  # integer sums do not depend on the order of the records
 _BUCKET_WIDTH: Final = 0.01  # of the logarithm of a latency
 _BUCKET_COUNT: Final = math.ceil(math.log(NEVER) / _BUCKET_WIDTH)
@@ -117,7 +118,13 @@ class OutcomeMeter:
 
     def _add_deliveries(self, records: dict[str, IntArray]) -> None:
         is_flow = records["stream"] < len(self._plan.flows)
-        rows, offsets = expand_counts(records["count"] * is_flow)
+        for rows, offsets in expand_in_chunks(records["count"] * is_flow, _MAX_EXPANDED_COUNT):
+            self._add_submissions(records, rows, offsets)
+
+    def _add_submissions(
+        self, records: dict[str, IntArray], rows: IntArray, offsets: IntArray
+    ) -> None:
+        """Add submission `offsets[i]` of the `DELIVER` record `rows[i]`, for each `i`."""
         flows, numbers = records["stream"][rows], records["first"][rows] + offsets
         if self._cancelled:
             is_kept = ~self._cancelled.contains(flows, numbers)

@@ -30,6 +30,7 @@ from lighttime.replay import worker
 from lighttime.replay.local_workers import LocalWorkers
 from lighttime.replay.log import TrialLog
 from lighttime.replay.outcome import Outcome
+from lighttime.replay.pending_trials import PendingTrials
 from lighttime.replay.pools import CoreRequest, PoolAllocator, Reservation, WorkerPool
 from lighttime.replay.samples import Sample, SampleModel
 from lighttime.replay.simulation import MAX_TIMEOUT, ReplayLimits, TrialResult, probe_replay
@@ -145,15 +146,14 @@ class TrialRunner:
         self._allocator = allocator
         self._is_inline = is_inline
         self._running: dict[Future[TrialResult], _RunningTrial] = {}
-        self._pending: dict[str, Trial] = {}  # by key, in the order of submission
         self._requested_keys: set[str] = set()  # of the last call of `_set_pending`
         self._past_keys: dict[str, str | None] = {}  # of all requested trials
+        self._pending = PendingTrials(set(), self._past_keys)
         self._past_user_counts: Counter[str | None] = Counter()
         self._worker_failures: Counter[str] = Counter()
         self._max_seconds = 0.0  # the longest finished trial, from its submission
         self._failed_keys: set[str] = set()
         self._reused_keys: set[str] = set()
-        self._needed_keys: set[str] = set()  # of the current batch; the others are speculative
         self.min_trial_seconds = 0.0  # with less time left, no trial starts
         self.deadline = math.inf  # in monotonic time
         self.replay_count = 0
@@ -256,18 +256,21 @@ class TrialRunner:
         self._reused_keys.update(key for key in reused_keys if self._is_final(key, max_burst_count))
         ordered_trials = sorted(trials, key=lambda trial: -trial.load)
         self._set_pending(ordered_trials, [*next_trials, *self.idle_trials], max_burst_count)
-        while open_keys := {key for key in batch if not self._is_final(key, max_burst_count)}:
-            self._report_errors(batch)
+        open_keys = {key for key in batch if not self._is_final(key, max_burst_count)}
+        self._report_errors(batch)
+        while open_keys:
             self.observer.show_progress(label, len(batch) - len(open_keys), len(batch))
             while not (ended_keys := self._advance_trials(max_burst_count)):
                 self._duplicate_slow_trials(open_keys)
                 self._kill_obsolete_trials()
                 self._show_estimate(open_keys, len(batch))
             for key in ended_keys & open_keys:
+                if self._is_final(key, max_burst_count):
+                    open_keys.remove(key)
+                    self._report_errors([key])
                 # It had an earlier batch's limits, or was killed as obsolete.
-                if not (self._is_final(key, max_burst_count) or key in self._get_running_keys()):
-                    self._pending = {key: batch[key]} | self._pending
-        self._report_errors(batch)
+                elif key not in self._get_running_keys():
+                    self._pending.prepend_trial(key, batch[key])
         results = map(self.get_result, trials)
         return [item.outcome if item.burst_count <= max_burst_count else None for item in results]
 
@@ -315,21 +318,20 @@ class TrialRunner:
     ) -> None:
         running_keys = self._get_running_keys()
         requested = {self._log.compute_key(trial): trial for trial in trials}
-        self._needed_keys = set(requested)
+        needed_keys = set(requested)
         requested |= {self._log.compute_key(trial): trial for trial in next_trials}
         self._requested_keys = set(requested)
         for key in requested.keys() - self._past_keys.keys():
             self._past_keys[key] = identify_past(self.model, requested[key])
             self._past_user_counts[self._past_keys[key]] += not self._is_final(key, UNLIMITED)
-        self._pending = {
-            key: trial
-            for key, trial in requested.items()
-            if key not in running_keys and not self._is_final(key, max_burst_count)
-        }
+        self._pending = PendingTrials(needed_keys, self._past_keys)
+        for key, trial in reversed(requested.items()):
+            if key not in running_keys and not self._is_final(key, max_burst_count):
+                self._pending.prepend_trial(key, trial)
 
     def _duplicate_slow_trials(self, open_keys: set[str]) -> None:
         """Make a slow trial of `open_keys` pending again, once no other one waits for a worker."""
-        if open_keys & self._pending.keys() or not self._allocator.has_free_core():
+        if self._pending.needed_count or not self._allocator.has_free_core():
             return
         copies: dict[str, list[_RunningTrial]] = defaultdict(list)
         for item in self._running.values():
@@ -341,7 +343,7 @@ class TrialRunner:
             seconds = time.monotonic() - last.start_time
             is_local = last.reservation.pool.kill_trial is not None
             if not is_local and seconds > timeout * DUPLICATION_FACTOR ** len(older):
-                self._pending = {key: last.trial} | self._pending
+                self._pending.prepend_trial(key, last.trial)
 
     def _kill_obsolete_trials(self) -> None:
         """Free a worker for each pending trial, starting with the least advanced trials."""
@@ -372,22 +374,20 @@ class TrialRunner:
     def _submit_trials(self, max_burst_count: int) -> None:
         """Submit the pending trials that fit, in order. Workers get durations, never times."""
         max_load = math.inf
-        for key, trial in list(self._pending.items()):
+        while first := self._pending.find_first_trial(max_load):
+            key, trial = first
             seconds = min(self.remaining_seconds, MAX_TIMEOUT)
             if seconds <= self.min_trial_seconds or not self._allocator.has_free_core():
                 break
-            if trial.load >= max_load:
-                continue
-            needed_count = len(self._needed_keys & self._pending.keys())
-            request = self._cost.request_cores(
-                trial.load, seconds, needed_count if key in self._needed_keys else None
-            )
+            needed_count = self._pending.needed_count if key in self._pending.needed_keys else None
+            request = self._cost.request_cores(trial.load, seconds, needed_count)
             if reservation := self._allocator.reserve_worker(trial.load, request):
                 limits = ReplayLimits(
                     *(seconds, reservation.memory_bytes, max_burst_count, reservation.core_count),
                     self._count_past_jobs(key, reservation, request),
                 )
-                future = reservation.pool.submit_trial(self._pending.pop(key), limits)
+                self._pending.remove_trial(key)
+                future = reservation.pool.submit_trial(trial, limits)
                 self._running[future] = _RunningTrial(key, trial, reservation, time.monotonic())
             else:
                 max_load = trial.load
@@ -401,8 +401,10 @@ class TrialRunner:
             return 0
         if not pool.has_shards or request.max_count == 1:
             return 1
-        waiting_keys = self._get_running_keys() | self._pending.keys()
-        user_count = sum(self._past_keys[other] == past_key for other in waiting_keys)
+        user_count = self._pending.past_user_counts[past_key] + sum(
+            self._past_keys[other] == past_key and other not in self._pending
+            for other in self._get_running_keys()
+        )
         core_count = min(pool.core_count, user_count * reservation.core_count)
         node_count = len(self.model.scenario.plan.nodes)
         return max(reservation.core_count, choose_job_count(node_count, core_count))
@@ -441,13 +443,13 @@ class TrialRunner:
         key, trial, reservation = item.key, item.trial, item.reservation
         if error := CancelledError() if future.cancelled() else future.exception():
             self._record_worker_failure(item, error)
-            self._pending = {key: trial} | self._pending
+            self._pending.prepend_trial(key, trial)
         elif not future.result().is_out_of_memory:
             self._max_seconds = max(self._max_seconds, time.monotonic() - item.start_time)
             self._cost.add_result(future.result(), trial.load, reservation.core_count)
             self._log_result(key, future.result())
         elif self._allocator.increase_required_memory(reservation):
-            self._pending = {key: trial} | self._pending
+            self._pending.prepend_trial(key, trial)
         else:
             size = describe_size(reservation.pool.memory_bytes)
             message = f"MemoryError: it needs more than {size}; use --duration"
@@ -495,7 +497,9 @@ def open_runner(
 ) -> Iterator[TrialRunner]:
     """`job_count` limits the cores per machine, or the concurrent trials in `executor`."""
     memory_bytes = UNLIMITED if executor else int(MEMORY_SHARE * get_available_bytes())
-    contact_count = len(model.scenario.plan.contacts.start)
+    # A trial builds the routing tables of each revision.
+    tables = [item.contacts for item in model.scenario.revisions] or [model.scenario.plan.contacts]
+    contact_count = sum(len(table.start) for table in tables)
     min_trial_bytes = WORKER_BASE_MEMORY + WORKER_MEMORY_PER_CONTACT * contact_count
     core_count = job_count or count_usable_cores()
     with contextlib.ExitStack() as resources:
