@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 from itertools import pairwise
+from operator import attrgetter
 from typing import Final, Literal
 
 import numpy as np
@@ -24,6 +25,7 @@ from lighttime.scenario.formats.line_reader import (
     OPEN_END,
     LineReader,
     parse_number,
+    parse_plain_integer,
     require_node_number,
 )
 from lighttime.scenario.formats.options import PlanOptions, describe_option
@@ -43,6 +45,8 @@ _SYNTAX: Final = {
     ("d", "contact"): "START FROM TO",
     ("d", "range"): "START FROM TO",
 }
+_get_start: Final = attrgetter("start")
+_get_end: Final = attrgetter("end")
 
 
 def _select_lines(text: str) -> Iterator[tuple[int, list[str]]]:
@@ -72,7 +76,7 @@ class _IonReader(LineReader):
     def _parse_value(self, name: str, word: str, scale: int) -> int:
         """Parse a number. ION uses `strtol` with base 0; warn where that is not its value."""
         value = parse_number(name, word, scale)
-        if self._dialect != "ion":
+        if self._dialect != "ion" or parse_plain_integer(word) is not None:
             return value
         digits = re.findall(r"^[+-]?(?:0[0-7]*|[0-9]*)", word)[0].removeprefix("+")
         ion_value = int(digits.rstrip("-") or "0", 8 if digits.startswith("0") else 10) * scale
@@ -82,6 +86,8 @@ class _IonReader(LineReader):
 
     def _parse_integer(self, name: str, word: str, scale: int) -> int:
         """Parse a rate or range. One that ION rejects is read as a decimal number."""
+        if (integer := parse_plain_integer(word)) is not None and integer <= _MAX_INTEGER:
+            return integer * scale
         if self._dialect != "ion":
             return parse_number(name, word, scale)
         is_integer = re.fullmatch(r"\+?(0[0-7]*|[1-9][0-9]*)", word)
@@ -101,6 +107,8 @@ class _IonReader(LineReader):
 
     def _parse_time(self, word: str) -> int:
         if word.startswith("+") or (self._dialect != "ion" and "/" not in word):
+            if (seconds := parse_plain_integer(word)) is not None:
+                return min(self._reference_time + seconds * SECOND, times.MAX_UNIX_SECONDS * SECOND)
             if parse_number("time", word) >= times.MAX_UNIX_SECONDS:
                 return times.MAX_UNIX_SECONDS * SECOND
             offset = self._parse_value("time", word, SECOND)
@@ -173,7 +181,7 @@ class _IonReader(LineReader):
                     f"or dtnsim's failure percentage, give {describe_option('format')}"
                 )
         if kind == "contact" or self._accepts_range(entry, *pair):
-            bisect.insort(self._entries[kind, *pair], entry, key=lambda item: item.start)
+            bisect.insort(self._entries[kind, *pair], entry, key=_get_start)
 
     def _accepts_range(self, entry: Contact, source: int, destination: int) -> bool:
         """Return whether ION adds `entry`, and warn if it has another delay for that time."""
@@ -198,7 +206,10 @@ class _IonReader(LineReader):
             return
         entries = self._entries[kind, require_node_number(source), require_node_number(destination)]
         time = None if start == "*" else self._parse_time(start)
-        matches = [index for index, entry in enumerate(entries) if time in (None, entry.start)]
+        matches = range(len(entries))
+        if time is not None:
+            first = bisect.bisect_left(entries, time, key=_get_start)
+            matches = range(first, bisect.bisect_right(entries, time, key=_get_start))
         if not matches:
             self.add_warning(f"the command matches no {kind}")
         for index in reversed(matches):
@@ -210,8 +221,8 @@ class _IonReader(LineReader):
     def _find_ranges(self, source: int, destination: int, start: int, end: int) -> list[Contact]:
         """Return the ranges that overlap `start:end`. The ranges of a direction are disjoint."""
         ranges = self._entries.get(("range", source, destination), [])
-        first = bisect.bisect_right(ranges, start, key=lambda item: item.end)
-        return ranges[first : bisect.bisect_left(ranges, end, key=lambda item: item.start)]
+        first = bisect.bisect_right(ranges, start, key=_get_end)
+        return ranges[first : bisect.bisect_left(ranges, end, key=_get_start)]
 
     def _has_range_at(self, source: int, destination: int, start: int) -> bool:
         ranges = self._find_ranges(source, destination, start, start + 1)
@@ -324,7 +335,7 @@ def _find_range_bounds(contacts: list[Contact]) -> dict[frozenset[str], list[int
     """
     bounds: dict[frozenset[str], list[int]] = defaultdict(list)
     latest: dict[tuple[str, str], Contact] = {}  # by direction
-    for contact in sorted(contacts, key=lambda item: item.start):
+    for contact in sorted(contacts, key=_get_start):
         times, previous = bounds[frozenset(contact[:2])], latest.get(contact[:2], contact)
         if not times or contact.start >= times[-1]:
             times += [contact.start, contact.end]

@@ -19,12 +19,21 @@ from lighttime.scenario.schema import MAX_RATE
 
 # The end of a permanent contact until `build_list`: `NEVER` is lower than today's Unix times.
 OPEN_END: Final = MAX_UNIX_SECONDS * SECOND + 1
+_MAX_PLAIN_DIGIT_COUNT: Final = 18
+
+
+def parse_plain_integer(text: str) -> int | None:
+    """Return the value of up to 18 decimal digits without a leading 0 or a `-`, or else None."""
+    digits = text.removeprefix("+")
+    is_plain = digits.isascii() and digits.isdigit() and len(digits) <= _MAX_PLAIN_DIGIT_COUNT
+    return int(digits) if is_plain and (digits[0] != "0" or len(digits) == 1) else None
 
 
 def parse_number(name: str, value: object, scale: int = 1) -> int:
     """Return the decimal number `value` times `scale`, rounded. `name` is for error messages."""
-    if type(value) is int and abs(value * scale) < MAX_UNIX_SECONDS * SECOND:
-        return value * scale
+    integer = parse_plain_integer(value) if type(value) is str else value
+    if type(integer) is int and abs(integer * scale) < MAX_UNIX_SECONDS * SECOND:
+        return integer * scale
     text = str(value).strip()
     if not re.fullmatch(r"[+-]?([0-9]++(\.[0-9]*+)?|\.[0-9]++)([eE][+-]?[0-9]{1,2})?", text):
         raise InputError(f"{name} {value!r} is not a number")
