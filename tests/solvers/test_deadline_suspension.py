@@ -83,9 +83,15 @@ def test_deadline_is_met_between_two_peaks():
 
 
 @pytest.mark.parametrize(
-    "has_unused_link", [False, pytest.param(True, marks=mark_open_bug("unused-link-slows-samples"))]
+    "other_links",
+    [
+        [],
+        [("orbiter", "rover", 0, 50)],
+        [("orbiter", "rover", 0, 4_000_000), ("rover", "orbiter", 0, 4_000_000)],
+    ],
+    ids=["none", "ended", "dead end"],
 )
-def test_sampled_searches_take_linear_time_in_passes(monkeypatch, has_unused_link):
+def test_sampled_searches_take_linear_time_in_passes(monkeypatch, other_links):
     search_route, entry_counts = deadline_safety._Forwarding._search_route, []
 
     def count_entries(forwarding, sample, ready_times):
@@ -98,7 +104,7 @@ def test_sampled_searches_take_linear_time_in_passes(monkeypatch, has_unused_lin
     for count in (1000, 4000):
         entry_counts.append(1)
         contacts = make_passes(range(100, count * 1000, 1000), 100, 80_000, 1)
-        contacts += [("orbiter", "rover", 0, 50)] if has_unused_link else []
+        contacts += other_links
         flows = [make_products(1, 1000, 1, deadline=2000), make_products(count, 500_000, 0.01)]
         build_run_config(make_scenario(contacts, flows), payload_mode="virtual")
     assert entry_counts[1] <= 6 * entry_counts[0]

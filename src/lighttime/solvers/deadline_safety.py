@@ -17,7 +17,7 @@ from lighttime.plan.constants import BULK, BUNDLE_HEADER_SIZE, EXPEDITED, NEVER,
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.protocol.forwarding.deadlines import ENDANGERED_EXPIRIES_TABLE
-from lighttime.protocol.routing.graph import MAX_VOLUME
+from lighttime.protocol.routing.graph import MAX_VOLUME, WINDOW_OFFSET
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key
 from lighttime.protocol.routing.window import GraphWindow
@@ -177,8 +177,7 @@ class _Forwarding:
         search, links = self._search, self._search.tables.window_links
         while True:
             if excluded:  # a search examines every window from its start time, even excluded ones
-                keys = map(search.get_link_key, self._plan.get_outbound_links(sample.node))
-                if (time := min((excluded.get(key, 0) for key in keys), default=0)) == NEVER:
+                if (time := self._find_first_departure(sample, excluded)) == NEVER:
                     return []
                 sample = sample._replace(time=max(sample.time, time))
             route = self._search_route(sample, excluded)[1]
@@ -190,6 +189,30 @@ class _Forwarding:
             excluded[search.get_link_key(link)] = (
                 search.tables.starts[index] if is_same_link else NEVER
             )
+
+    def _find_first_departure(self, sample: _Sample, excluded: dict[int, int]) -> int:
+        """Return a time before which no route of `sample` starts, or 0 without a depleted run."""
+        links = self._plan.get_outbound_links(sample.node)
+        times = [excluded.get(self._search.get_link_key(link)) for link in links]
+        if all(time is None for time in times):
+            return 0
+        return min(
+            self._find_useful_time(sample, link) if time is None else time
+            for link, time in zip(links, times, strict=True)
+        )
+
+    def _find_useful_time(self, sample: _Sample, link: int) -> int:
+        """Return the start of the current or next window of `link`, or NEVER for a dead end."""
+        plan, tables = self._plan, self._search.tables
+        first, end = self._search.links[WINDOW_OFFSET, link : link + 2].tolist()
+        if (index := bisect_right(tables.ends, sample.time, first, end)) == end:
+            return NEVER
+        receiver = plan.link_destination.item(link)
+        if receiver != plan.flows[sample.stream].destination.node:
+            peers = map(plan.link_destination.item, plan.get_outbound_links(receiver))
+            if not plan.nodes[receiver].transit or all(peer == sample.node for peer in peers):
+                return NEVER
+        return int(tables.starts[index])
 
     def _skip_depleted(self, index: int) -> int:
         """Return the first window from `index` that is not depleted, and compress the path."""
