@@ -13,8 +13,11 @@ from unittest.mock import Mock
 import pytest
 
 from lighttime.client import Client, conversion
+from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.manifest import read_manifest
 from lighttime.emulator.application import MAX_IDLE_CHECKS
 from lighttime.emulator.client_protocol import get_client_socket_path
+from lighttime.emulator.lease_marker import record_lease_expiry, record_lease_renewal
 from lighttime.emulator.tcpcl import service
 from lighttime.emulator.tcpcl.addressing import FIRST_EXTERNAL_SERVICE
 from lighttime.plan.model import Endpoint
@@ -26,6 +29,7 @@ from tests.support.cluster import (
     find_local_hosts,
     reserve_port,
     wait_for_status,
+    wait_until,
 )
 from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
 from tests.support.scenarios import (
@@ -235,18 +239,44 @@ def test_bundle_whose_acknowledgement_is_lost_reaches_its_peer_once(client, port
     assert len(received) == 2
 
 
-def test_connection_of_another_user_is_refused(monkeypatch, caplog):
+def test_connection_of_another_user_is_refused(monkeypatch, caplog, tmp_path):
     monkeypatch.setattr(service, "find_tcp_peer_user", lambda _: os.geteuid() + 1)
     port = Mock(is_starting=lambda: False, max_descriptor=sys.maxsize)
     with reserve_port() as number, contextlib.closing(EventLoop()) as loop:
         run_config = make_run_config(make_bidirectional_contacts("rover", "earth", 0, 10))
         run_config = replace(run_config, tcpcl_listeners=[TcpclListener(0, number, [200])])
         (listener,) = service.open_listeners(run_config, 0)
-        tcpcl = service.TcpclService(loop, port, run_config, 0, [listener])
+        tcpcl = service.TcpclService(loop, port, run_config, 0, [listener], tmp_path)
         with listener, socket.create_connection(("127.0.0.1", number)) as stream:
             loop.poll(TIMEOUT_S)
             assert not tcpcl.connections and stream.recv(1) == b""
     assert "is neither the run's user nor root" in caplog.text
+
+
+def test_node_serves_no_peer_while_its_host_has_no_lease(tmp_path):
+    scenario = make_scenario(make_bidirectional_contacts("rover", "earth", 0, 10), end=PLAN_END)
+    with (
+        reserve_port() as port,
+        start_live_run(tmp_path, scenario, "--tcpcl", f"rover:{port}:100", speed=10) as run,
+    ):
+        wait_for_status(run.directory, "running")
+        run_id = read_manifest(run.directory).layout.run_id
+        runtime_directory = HostState(run.directory, run_id).runtime_directory
+
+        def is_listening():
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", port)) == 0
+
+        with contextlib.suppress(OSError), Peer(port, "ipn:100.0") as peer:
+            assert peer.send_bundle(make_bundle("ipn:2.1", b"before")) is None
+            record_lease_expiry(runtime_directory)
+            wait_until(lambda: not is_listening(), "the listener is closed")
+            with pytest.raises((OSError, EOFError)):
+                peer.send_bundle(make_bundle("ipn:2.1", b"without a lease"))
+        record_lease_renewal(runtime_directory)
+        wait_until(is_listening, "the listener is open")
+        with Peer(port, "ipn:100.0") as peer:
+            assert peer.send_bundle(make_bundle("ipn:2.1", b"after")) is None
 
 
 def test_idle_node_answers_after_a_fast_forward(tmp_path):

@@ -12,6 +12,7 @@ from lighttime.cluster.launch.status import get_run_status
 from lighttime.cluster.local.process_lock import is_process_paused
 from lighttime.cluster.manifest import read_manifest
 from lighttime.cluster.remote.remote_host import REQUEST_TIMEOUT_S
+from lighttime.emulator.lease_marker import is_lease_expired
 from tests.support.cluster import (
     find_local_hosts,
     read_summary,
@@ -311,7 +312,7 @@ def test_a_minority_stops_serving_and_a_stop_reports_what_is_unknown(cluster):
     for name in "bc":
         cluster.daemons[name].cut_power()
     (host,) = find_local_hosts(cluster.daemons["a"].directory)
-    wait_until(lambda: not host.get_status().has_supervisor, "host a has no lease")
+    wait_until(lambda: is_lease_expired(host.state.runtime_directory), "host a has no lease")
     with pytest.raises(NodeUnreachableError), Client(cluster.run_directory, timeout=0.5) as client:
         client.open_receiver("rover:50")
     text = "a failover, which cannot proceed: it needs 2 of 3 voters, and lacks host b"
@@ -325,6 +326,23 @@ def test_a_minority_stops_serving_and_a_stop_reports_what_is_unknown(cluster):
     cluster.testbed.run_command("report", "run", "--budget", 0)
     cluster.start_daemons("b", "c")
     assert "Audit passed" in cluster.testbed.run_command("resume", "run")
+    cluster.check_bundles()
+
+
+def test_nodes_survive_the_end_of_their_lease_while_no_later_epoch_exists(cluster):
+    cluster.start_run("abc")
+    (host,) = find_local_hosts(cluster.daemons["a"].directory)
+    pids = [node.pid for node in host.get_status().nodes]
+    for name in "bc":
+        cluster.daemons[name].command.process.send_signal(signal.SIGSTOP)
+    try:
+        wait_until(lambda: is_lease_expired(host.state.runtime_directory), "host a has no lease")
+    finally:
+        for name in "bc":
+            cluster.daemons[name].command.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: not is_lease_expired(host.state.runtime_directory), "host a has a lease")
+    assert pids and [node.pid for node in host.get_status(inspect_processes=True).nodes] == pids
+    cluster.submit_bundle("after")
     cluster.check_bundles()
 
 

@@ -30,7 +30,6 @@ from lighttime.cluster.manifest import MANIFEST_NAME, Manifest
 from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout, Origin
 from lighttime.cluster.remote.disk_check import check_disk
 from lighttime.cluster.remote.remote_host import RemoteHost
-from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.emulator.context import STATUS_WALL_ORIGIN
 from lighttime.plan.constants import HOUR, SECOND
 from lighttime.plan.errors import InputError
@@ -79,23 +78,6 @@ def install_host(directory, layout):
     host = LocalHost(directory, layout.run_id)
     host.install_assignment(Assignment(layout, 0))
     return host.state
-
-
-@mark_open_bug("needless-node-restarts")
-def test_nodes_survive_the_end_of_their_lease_while_no_later_epoch_is_known(tmp_path, layout):
-    """The lease lasts for half of `failover_timeout`, so no failover is due at its end."""
-    registry = RunRegistry(tmp_path, KEY)
-    host = registry.create_run(layout.run_id)
-    state = install_host(host.state.directory, layout)
-    state.active_path.touch()
-    state.create_runtime_directory(1)
-    host.kill_processes = Mock()
-    try:
-        is_serving = registry._is_serving(host, Mock(has_lease=lambda: False))
-    finally:
-        state.remove_runtime_directory()
-    require_setup(not is_serving, "no majority confirms the epoch")
-    assert not host.kill_processes.called
 
 
 @mark_open_bug("failed-disk-blocks-cluster")

@@ -18,7 +18,7 @@ from lighttime.emulator.sync.host_exchange import Acknowledgement, Hello
 from lighttime.emulator.sync.node_clock import NodeClock
 from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.rounds import Round
-from lighttime.emulator.sync.table import SyncTable
+from lighttime.emulator.sync.table import PROMISED_ROUND_COUNT, STARTED_ROUND_COUNT, SyncTable
 from lighttime.plan.constants import BULK, NEVER, SECOND
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.range_vectors import create_range
@@ -140,3 +140,27 @@ def test_paced_frames_are_acknowledged_and_counted_in_the_next_hello(directory):
     assert Acknowledgement(1) in hosts.records
     hosts.exchange.on_connect(1)
     assert (hosts.records[-1].peer_incarnation, hosts.records[-1].received_count) == (b"first", 1)
+
+
+def test_idle_node_promises_no_silence_beyond_the_frames_of_a_lagging_neighbor(directory):
+    """A restarted node sends nothing before its promised time. The light time is 1 s."""
+    hosts = Hosts(directory, 1.0)
+    hosts.report_time(900 * SECOND)
+    for number in range(1, 6):  # node b stays at 10 s
+        hosts.receive_record(Round(number, 0, encode_times(10 * SECOND)))
+        hosts.serve_hosts()
+    assert 11 * SECOND <= hosts.table.promised_times[0] < 20 * SECOND
+
+
+def test_round_counts_as_promised_only_once_it_is_complete(directory):
+    hosts = Hosts(directory, 1.0)
+    header = hosts.table.header
+    for number in range(1, 6):
+        hosts.receive_record(Round(number, 0, encode_times(1000 * SECOND)))
+        hosts.serve_hosts()
+    hosts.report_time(900 * SECOND)
+    assert header[PROMISED_ROUND_COUNT] < header[STARTED_ROUND_COUNT]
+    hosts.receive_record(Round(hosts.records[-1].number))  # blank: another host may have its times
+    hosts.serve_hosts()
+    assert header[PROMISED_ROUND_COUNT] == header[STARTED_ROUND_COUNT]
+    assert hosts.table.promised_times[0] == 900 * SECOND

@@ -120,7 +120,7 @@ class Simulation:
         self.clients.request_counts = dict.fromkeys(self.clients.request_counts, int(count))
 
     def expire_lease(self, name: str) -> None:
-        """The daemon kills its nodes, and confirms its epoch again."""
+        """The daemon kills its nodes, as if it cannot fence them, and confirms its epoch again."""
         self.get_machine(name).kill_processes()
 
     def cut_link(self, source_label: str, target_label: str) -> None:

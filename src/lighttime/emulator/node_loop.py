@@ -23,12 +23,14 @@ from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.pacing import Pacer
 from lighttime.emulator.sync.frame_message import OutboundMessage
 from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS, Synchronizer
-from lighttime.plan.constants import NEVER, SECOND
+from lighttime.emulator.sync.table import PROMISED_ROUND_COUNT, STARTED_ROUND_COUNT
+from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
 
 # No event runs while this many payload bytes wait for a commit. Sockets are always read.
 MAX_HELD_BYTES: Final = 32_000_000
 STATUS_PERIOD_SECONDS: Final = 0.1
 IDLE_TIMEOUT_SECONDS: Final = 1.0
+_ROUND_POLL_PERIOD: Final = 10 * MILLISECOND
 
 
 class NodeLoop:
@@ -72,14 +74,18 @@ class NodeLoop:
         sync = self._sync
         node = self.node
         self._changes.load_changes()  # before the first grant, which it would revoke
+        header = sync.clock.header
+        round_count = NEVER  # of the rounds that may have a time of the previous process
         while not self._status.row[STATUS_STOP]:
             sync.read_input()
             if sync.clock.safe_time:
+                round_count = min(round_count, header[STARTED_ROUND_COUNT])
+            if header[PROMISED_ROUND_COUNT] >= round_count:
                 break
             node.committer.store.get_durable_ticket()  # raises if the store's files have changed
-            sync.report_times(node.now, -1)
+            sync.report_times(node.now, NEVER if sync.clock.safe_time else -1)
             self._status.write_status(node.now)
-            sync.wait_for_input(SECOND)
+            sync.wait_for_input(_ROUND_POLL_PERIOD if sync.clock.safe_time else SECOND)
         table, run_config = self._context.table, self._context.run_config
         # A neighbor that is recomputed runs to the end of the fast-forward without these frames.
         paced_time = run_config.fast_forward if self._context.has_left_fast_forward else 0

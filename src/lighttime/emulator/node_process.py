@@ -112,7 +112,8 @@ def _serve_applications(
     socket_path = get_client_socket_path(context.runtime_directory, context.node)
     ClientService(node_loop.loop, port, socket_path)
     if listeners:
-        return TcpclService(node_loop.loop, port, context.run_config, context.node, listeners)
+        arguments = context.run_config, context.node, listeners, context.runtime_directory
+        return TcpclService(node_loop.loop, port, *arguments)
     return None
 
 

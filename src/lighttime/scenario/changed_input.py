@@ -30,6 +30,7 @@ from lighttime.store.file_io import create_entry
 
 CHANGED_INPUTS_PATH: Final = COMMAND_LOG_PATH.with_name("inputs")
 DISK_FULL_EXIT_STATUS: Final = errno.ENOSPC  # of a builder whose wait for space has timed out
+_MAX_BUILD_COUNT: Final = 5  # a builder that dies of a signal is started again
 
 
 def select_apply_commands(commands: Iterable[Command]) -> list[Command]:
@@ -144,13 +145,16 @@ class ChangedInputs:
 
     def run_builder(self, changes: Sequence[str]) -> RunConfig:
         """Save the input in another process, because planners start threads, and return it."""
-        builder = subprocess.run(
-            [sys.executable, "-P", "-m", "lighttime.scenario.rehearsal"],
-            input=msgspec.json.encode(changes),
-            stderr=subprocess.PIPE,
-            cwd=self.directory,
-            check=False,
-        )
+        for _ in range(_MAX_BUILD_COUNT):
+            builder = subprocess.run(
+                [sys.executable, "-P", "-m", "lighttime.scenario.rehearsal"],
+                input=msgspec.json.encode(changes),
+                stderr=subprocess.PIPE,
+                cwd=self.directory,
+                check=False,
+            )
+            if builder.returncode >= 0:
+                break
         message = builder.stderr.decode(errors="replace").strip()
         if (run_config := self.find_input(changes)) is None:
             if builder.returncode == DISK_FULL_EXIT_STATUS:

@@ -36,6 +36,11 @@ from lighttime.cluster.remote.messages import StoredRun
 from lighttime.cluster.remote.remote_host import RemoteHost, probe_daemons
 from lighttime.cluster.remote.superseded_commits import report_lost_commits
 from lighttime.cluster.remote.voting_host import VotingHost
+from lighttime.emulator.lease_marker import (
+    is_lease_expired,
+    record_lease_expiry,
+    record_lease_renewal,
+)
 from lighttime.migrations.host_files import migrate_stop_file
 from lighttime.migrations.unagreed_epochs import is_unagreed
 from lighttime.plan.errors import InputError
@@ -252,22 +257,32 @@ class RunRegistry:
         _logger.info("run %s: no longer active", run_id)
 
     def _is_serving(self, host: VotingHost, failover: Failover) -> bool:
-        """Return whether the nodes may run. Kill them if no majority renews their lease."""
+        """Return whether the nodes may serve clients. Only a later epoch ends their processes."""
         if not host.state.active_path.exists():
             self._check_standby(host)
             return False
         if not failover.has_lease():
             host.revoke_confirmation()
-        if host.is_confirmed():
-            return True
-        start_time = time.monotonic()
-        if self._confirm_assignment(host):
+            self._refuse_clients(host)
+        if not host.is_confirmed():
+            start_time = time.monotonic()
+            if not self._confirm_assignment(host):
+                return False
             failover.renew_lease(start_time)
-            return True
-        if not failover.has_lease() and host.state.table_path.exists():
-            _logger.warning("run %s: killing the nodes, which have no lease", host.state.run_id)
-            host.kill_processes()
-        return False
+        if host.state.has_runtime_directory():
+            record_lease_renewal(host.state.runtime_directory)
+        return True
+
+    def _refuse_clients(self, host: VotingHost) -> None:
+        state = host.state
+        with host.lock:  # a new file would obstruct the deletion of the runtime directory
+            has_nodes = state.has_runtime_directory() and state.table_path.exists()
+            if has_nodes and not is_lease_expired(state.runtime_directory):
+                _logger.warning("run %s: refusing clients; the nodes have no lease", state.run_id)
+                try:
+                    record_lease_expiry(state.runtime_directory)
+                except OSError:
+                    host.kill_processes()
 
     def _check_standby(self, host: VotingHost) -> None:
         """Stop watching a run whose latest epoch does not have this host."""

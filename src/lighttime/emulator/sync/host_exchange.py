@@ -173,6 +173,7 @@ class HostExchange(MeshHandler):
 
     def on_connect(self, peer: int) -> None:
         table, nodes = self._table, self._schedule.nodes
+        self._rounds.freeze_bounds(peer)
         promised_times = np.maximum(table.promised_times, self._schedule.reported_bounds)
         hello = Hello(
             round_number=self._rounds.sent.number,
@@ -262,12 +263,7 @@ class HostExchange(MeshHandler):
         table, nodes = self._table, self._schedule.nodes
         self._receiver.receive_messages()
         message = self._rounds.start_round(int(table.unsynced_times[nodes].min()))
-        if message is None:
-            return b""
-        if message.event_times and self._context.run_config.speed is not None:
-            event_times = np.frombuffer(message.event_times, np.int64)
-            table.promised_times[nodes] = np.maximum(table.promised_times[nodes], event_times)
-        return _encode_record(message)
+        return b"" if message is None else _encode_record(message)
 
     def _watch_loop(self, loop: EventLoop, is_watched: bool) -> None:
         if is_watched == (loop in self._watched_loops):

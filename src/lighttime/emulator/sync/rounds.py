@@ -13,6 +13,7 @@ import numpy as np
 
 from lighttime.emulator.sync.lookahead import ContactGraph, build_contact_graph, compute_safe_times
 from lighttime.emulator.sync.scheduler import DispatchState
+from lighttime.emulator.sync.table import PROMISED_ROUND_COUNT, STARTED_ROUND_COUNT
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
@@ -50,6 +51,10 @@ class Rounds:
         self._last_blank_number = 0
         self._latest_numbers = dict.fromkeys(host_nodes, -1)
         self._received: dict[int, dict[int, Round]] = {}  # by number, then by host
+        self._is_paced = run_config.speed is not None
+        self._last_frozen_number = 0  # the rounds up to this one raise no remote bound
+        # The `Hello` of each other host has what it derived from the last coordinator's rounds.
+        schedule.header[PROMISED_ROUND_COUNT] = schedule.header[STARTED_ROUND_COUNT]
 
     def load_graph(self, graph: ContactGraph, change_time: int) -> None:
         """Use the contacts of `graph`, and withdraw the bounds after they begin to differ."""
@@ -61,6 +66,11 @@ class Rounds:
         """Note a new connection to a host whose last round is `number`."""
         latest_number = max(self.sent.number, number)
         self._last_blank_number = max(self._last_blank_number, latest_number + _BLANK_ROUND_COUNT)
+
+    def freeze_bounds(self, host: int) -> None:
+        """Rely on no earlier round of `host`, whose restarted nodes learn the present bounds."""
+        if self._is_paced:
+            self._last_frozen_number = max(self._last_frozen_number, self._latest_numbers[host])
 
     def receive_round(self, host: int, message: Round) -> None:
         self._latest_numbers[host] = max(self._latest_numbers[host], message.number)
@@ -87,18 +97,31 @@ class Rounds:
         self._is_applied = True
         messages = self._received.get(self.sent.number, {})
         self._received = {n: later for n, later in self._received.items() if n > self.sent.number}
-        if len(messages) < len(self._host_nodes) or not self.sent.event_times:
+        if not self.sent.event_times:
             return
         times = self._event_times
         times[self._schedule.nodes] = np.frombuffer(self.sent.event_times, np.int64)
+        if len(messages) < len(self._host_nodes):
+            self._record_promises(times)  # another host may have the missing messages
+            return
         ordered = [messages[host] for host in self._host_nodes]
         times[self.remote_nodes] = _join_arrays([message.event_times for message in ordered])
         ordered.append(self.sent)
         receivers = _join_arrays([message.receivers for message in ordered])
         np.minimum.at(times, receivers, _join_arrays([message.frame_times for message in ordered]))
         self.target_time = compute_safe_times(self._graph, times) + self._min_latency
-        nodes, bounds = self.remote_nodes, self._schedule.reported_bounds
-        bounds[nodes] = np.maximum(bounds[nodes], self._graph.bounds[nodes])
+        self._record_promises(self._graph.bounds)
+        if self.sent.number > self._last_frozen_number:
+            nodes, bounds = self.remote_nodes, self._schedule.reported_bounds
+            bounds[nodes] = np.maximum(bounds[nodes], self._graph.bounds[nodes])
+
+    def _record_promises(self, bounds: IntArray) -> None:
+        """No other host derives more than `bounds` for this host's nodes from the sent round."""
+        if self._is_paced:
+            schedule, nodes = self._schedule, self._schedule.nodes
+            times = schedule.promised_times
+            times[nodes] = np.maximum(times[nodes], bounds[nodes])
+            schedule.header[PROMISED_ROUND_COUNT] = schedule.header[STARTED_ROUND_COUNT]
 
     def start_round(self, unsynced_time: int) -> Round | None:
         """Return the next round, which must follow all posted frames, or None if none is due."""
@@ -114,6 +137,7 @@ class Rounds:
             previous = msgspec.structs.replace(self.sent, number=message.number)
             if message == previous and not len(receivers) and not self.is_awaited():
                 return None
+            schedule.header[STARTED_ROUND_COUNT] += self._is_paced
         schedule.posted_times[receivers] = NEVER
         self.sent = message
         self._is_applied = False

@@ -57,6 +57,9 @@ CHECKPOINT_TOKEN: Final = 6
 CHANGE_COUNT: Final = 7  # of the `apply` commands that all further grants reflect
 SLOWEST_NODE: Final = 8
 WAKE_COUNT: Final = 9  # the grants, without extensions for queued nodes; for benchmarks
+# Paced runs: the rounds with event times that have begun, and those that `promised_times` reflects.
+STARTED_ROUND_COUNT: Final = 10
+PROMISED_ROUND_COUNT: Final = 11
 WRITTEN_COUNT: Final = 14  # of the checkpoints that the nodes have restored or written
 SAVED_COUNT: Final = 15  # of those that the checkpoint keeper has synced and copied
 _HEADER_WIDTH: Final = 16

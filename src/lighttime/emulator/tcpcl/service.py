@@ -9,9 +9,11 @@ import socket
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Final
 
 from lighttime.emulator.application import ApplicationPort, MailboxOwner
+from lighttime.emulator.lease_marker import is_lease_expired
 from lighttime.emulator.tcpcl.addressing import LISTENER_SERVICE
 from lighttime.emulator.tcpcl.gateway import Gateway
 from lighttime.emulator.tcpcl.messages import RefusalReason, SessionInit
@@ -23,11 +25,13 @@ from lighttime.scenario.nodes import parse_node_number
 from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.peer_users import find_tcp_peer_user
+from lighttime.transport.retry_log import RetryLog
 from lighttime.transport.sockets import Acceptor, create_listener
 
 READ_SIZE: Final = 1 << 18
 TICK_SECONDS: Final = 1.0
 START_POLL_SECONDS: Final = 0.02
+LEASE_POLL_SECONDS: Final = 0.1
 # After a session, the peer has this long to read the remaining data and close its end.
 LINGER_SECONDS: Final = 10.0
 
@@ -35,11 +39,14 @@ _logger: Final = logging.getLogger(__name__)
 
 
 def open_listeners(run_config: RunConfig, node: int) -> list[socket.socket]:
-    return [
-        create_listener((LOOPBACK_ADDRESS, listener.port))
-        for listener in run_config.tcpcl_listeners
-        if listener.node == node
-    ]
+    with contextlib.ExitStack() as stack:
+        listeners = [
+            stack.enter_context(create_listener((LOOPBACK_ADDRESS, listener.port)))
+            for listener in run_config.tcpcl_listeners
+            if listener.node == node
+        ]
+        stack.pop_all()
+    return listeners
 
 
 class TcpclService:
@@ -50,6 +57,7 @@ class TcpclService:
         run_config: RunConfig,
         node: int,
         listeners: list[socket.socket],
+        runtime_directory: Path,
     ) -> None:
         self.loop = loop
         self.port = port
@@ -57,6 +65,10 @@ class TcpclService:
         self.connections: list[TcpclConnection] = []
         self._logged_refusals: set[str] = set()
         self._listeners = listeners
+        self._acceptors: list[Acceptor] = []  # none while the host has no lease
+        self._open_listeners = partial(open_listeners, run_config, node)
+        self._listener_log = RetryLog(f"opening the TCPCL listeners of {self.gateway.node_id}")
+        self._runtime_directory = runtime_directory
         port.arrival_callbacks.append(self._handle_arrival)
         self._start_accepting()
 
@@ -70,8 +82,30 @@ class TcpclService:
         if self.port.is_starting():
             self.loop.call_later(START_POLL_SECONDS, self._start_accepting)
             return
-        for listener in self._listeners:
+        self._accept_peers(self._listeners)
+        self._check_lease()
+
+    def _accept_peers(self, listeners: list[socket.socket]) -> None:
+        self._acceptors = [
             Acceptor(self.loop, listener, self._admit_peer, self.port.max_descriptor)
+            for listener in listeners
+        ]
+
+    def _check_lease(self) -> None:
+        """Without a lease, serve no peer, and leave the ports to the nodes of a later epoch."""
+        self.loop.call_later(LEASE_POLL_SECONDS, self._check_lease)
+        if is_lease_expired(self._runtime_directory):
+            while self._acceptors:
+                self._acceptors.pop().close()
+            for connection in self.connections.copy():
+                connection.drop_connection()
+        elif not self._acceptors:
+            try:
+                self._accept_peers(self._open_listeners())
+            except OSError as error:
+                self._listener_log.record_failure(error)
+            else:
+                self._listener_log.record_success()
 
     def _admit_peer(self, stream: socket.socket) -> None:
         try:
@@ -135,6 +169,11 @@ class TcpclConnection:
         self._session.terminate_immediately()
         with contextlib.suppress(OSError):
             self._stream.send(self._unsent, socket.MSG_NOSIGNAL)
+        self._close_socket()
+
+    def drop_connection(self) -> None:
+        """Close without a pending reply, and keep the peer's bundles for its next session."""
+        self._port.reserve_mailboxes(self._owner)
         self._close_socket()
 
     def handle_establishment(self, peer: SessionInit) -> None:
