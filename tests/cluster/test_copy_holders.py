@@ -21,7 +21,17 @@ def test_only_a_launcher_has_the_openssh_keys_of_a_copy_holder():
     assert restore_launcher_keys(stripped, [A, B, C]) == LAYOUT
 
 
-def test_a_renamed_or_moved_host_is_not_omitted():
-    renamed, moved = HostEntry(A.address, A.port, "renamed"), HostEntry(B.address, 9, B.name)
-    assert list_omitted_hosts(LAYOUT, [renamed, moved]) == [C]
+def test_a_renamed_host_is_not_omitted():
+    assert list_omitted_hosts(LAYOUT, [HostEntry(A.address, A.port, "renamed"), B]) == [C]
     assert list_omitted_hosts(LAYOUT, [C]) == [A, B]
+
+
+def test_a_replaced_host_keeps_its_login_and_directory_under_a_qualified_name():
+    successor = HostEntry(B.address, 9, B.name, ssh="other")
+    expected = HostEntry(B.address, B.port, "b at 127.0.0.1 port 2", ssh="b", directory="/old")
+    assert list_omitted_hosts(LAYOUT, [A, successor, C], {"b": "/old"}) == [expected]
+
+
+def test_no_daemon_is_started_for_the_previous_address_of_a_listed_disk():
+    (omitted,) = list_omitted_hosts(LAYOUT, [A, HostEntry(B.address, 9, B.name, ssh="b"), C])
+    assert (omitted.port, omitted.ssh) == (B.port, None)

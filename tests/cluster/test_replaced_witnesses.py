@@ -5,13 +5,13 @@ from pathlib import Path
 
 import pytest
 
-from lighttime.cluster.manifest import read_manifest
+from lighttime.cluster.manifest import read_manifest, update_manifest
 from tests.support.backups import back_up_host, continue_on, pause_run
 
 
 @pytest.fixture
 def restored_cluster(ssh_cluster, testbed):
-    """Host a was restored, and continues with a new b. Only the old b has the bundle "late"."""
+    """Host a was restored, and all daemons have ended. Only host b has the bundle "late"."""
     testbed.expected_exception = "FencedError"
     cluster = ssh_cluster
     cluster.start_run("ab")
@@ -24,6 +24,11 @@ def restored_cluster(ssh_cluster, testbed):
         shutil.rmtree(path, ignore_errors=True)
     shutil.rmtree(cluster.daemons["a"].directory)
     backup.rename(cluster.daemons["a"].directory)
+    return cluster
+
+
+def replace_host(cluster, testbed):
+    """Continue with another machine as host b, while the old one refuses logins."""
     old_directory = cluster.daemons.pop("b").directory
     cluster.start_daemons("b")
     cluster.directories["b"] = testbed.directory / "replacement"
@@ -33,11 +38,27 @@ def restored_cluster(ssh_cluster, testbed):
     script_path.write_text(script.replace("\n", condition, 1))
     continue_on(cluster, "ab")
     script_path.write_text(script)
-    return cluster
 
 
-@pytest.mark.xfail(
-    strict=True, reason="`list_omitted_hosts` drops a host whose name is listed at another address"
-)
 def test_audit_asks_a_host_whose_name_a_replacement_has(restored_cluster, testbed):
+    replace_host(restored_cluster, testbed)
+    restored_cluster.launcher.kill()
+    # The replacement shares this machine, so it could read the old directory too.
+    update_manifest(restored_cluster.run_directory, former_directories={})
     assert "have diverged" in testbed.run_command("stop", "run", expected_status=1)
+
+
+def test_extract_asks_a_host_whose_name_a_replacement_has(restored_cluster, testbed):
+    replace_host(restored_cluster, testbed)
+    restored_cluster.shut_down()
+    for name in ("a", "replacement"):
+        shutil.rmtree(testbed.directory / name)
+    testbed.run_command("extract", "run", "--out", "out", expected_status=1)  # it is unverified
+    assert [path.read_text() for path in (testbed.directory / "out").rglob("late")] == ["late"]
+
+
+def test_audit_reads_the_earlier_directory_of_a_host(restored_cluster, testbed):
+    restored_cluster.directories["b"] = testbed.directory / "replacement"
+    continue_on(restored_cluster, "ab")
+    output = testbed.run_command("stop", "run", expected_status=1)
+    assert f"host b (its earlier directory {testbed.directory / 'b'}) knows of" in output

@@ -31,6 +31,7 @@ class Manifest(msgspec.Struct, frozen=True):
     job_count: int | None = None  # the processes of an in-process run, if the user chose them
     key_file: str = ""
     host_directories: dict[str, str] = {}  # by host name: where its daemon last had the run
+    former_directories: dict[str, list[str]] = {}  # earlier `host_directories`, by host name
     # A host's directory was copied in this epoch. The next one makes the original out of date.
     copied_epoch: int = -1
     has_started: bool = False  # every node has been running, in any epoch

@@ -59,9 +59,11 @@ def collect_removed_hosts(directory: Path, manifest: Manifest) -> list[str]:
 
 
 def describe_uncollected_hosts(manifest: Manifest) -> list[str]:
+    directories = {host.name: host.directory or "" for host in manifest.layout.retired_hosts}
+    directories |= manifest.host_directories
     return [
         f"host {name} could not be collected, so any logs and captures remain there, in "
-        f"{Path(manifest.host_directories.get(name, ''), 'runs', manifest.layout.run_id)}"
+        f"{Path(directories.get(name, ''), 'runs', manifest.layout.run_id)}"
         for name in manifest.uncollected_hosts
     ]
 

@@ -152,11 +152,12 @@ class _Proposal(EpochProposal):
 
     def _identify_epoch(self, next_layout: Layout) -> Layout:
         if hosts_file := self._hosts_file:
+            directories = self._manifest.host_directories
             next_layout = replace(
                 next_layout,
                 failover_timeout=hosts_file.failover_timeout,
                 lost_hosts=[],
-                retired_hosts=list_omitted_hosts(self._layout, hosts_file.hosts),
+                retired_hosts=list_omitted_hosts(self._layout, hosts_file.hosts, directories),
             )
         return identify_epoch(self._run_directory, replace(next_layout, base_epoch_id=""))
 
@@ -290,7 +291,9 @@ class _Attempt:
             raise InputError(
                 f"{self._run_directory}: {problem or describe_outdated_directory(layout)}"
             )
-        layout = restore_launcher_keys(layout, [*self._hosts, *manifest.layout.list_copy_holders()])
+        omitted_hosts = list_omitted_hosts(manifest.layout, layout.hosts, manifest.host_directories)
+        entries = [*omitted_hosts, *self._hosts, *manifest.layout.list_copy_holders()]
+        layout = restore_launcher_keys(layout, entries)
         is_deployed = not (is_own or layout.base_epoch_id)
         self.manifest = replace(manifest, layout=layout, is_deployed=is_deployed)
 

@@ -32,10 +32,12 @@ class _Replicas:
         self, resources: contextlib.ExitStack, manifest: Manifest, lock_path: Path
     ) -> None:
         self._lock_path = lock_path
-        hosts, key = manifest.layout.list_copy_holders(), read_key(Path(manifest.key_file))
-        daemons = RunDaemons(resources, manifest, hosts, key)
-        self._daemons = daemons.daemons
-        self.problems = list(daemons.problems.items())  # each has the host's name
+        layout, key = manifest.layout, read_key(Path(manifest.key_file))
+        members = RunDaemons(resources, manifest, layout.list_members(), key)
+        # These start last, since a retired entry may be a member's disk under an earlier login.
+        retired = RunDaemons(resources, manifest, layout.retired_hosts, key)
+        self._daemons = members.daemons | retired.daemons
+        self.problems = list((members.problems | retired.problems).items())  # with the host's name
         manifest = read_latest_manifest(manifest, [item.entry for item in self._daemons.values()])
         self.current_names = {host.name for host in manifest.layout.hosts}
         self.sources = self._list_sources(manifest)

@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from lighttime.cluster.errors import RunError
 from lighttime.cluster.launch.run_daemons import RunDaemons
 from lighttime.cluster.manifest import Manifest
@@ -45,6 +47,23 @@ def read_holder_extents(
     return _ask_hosts(hosts, key, run_id, lambda host: host.get_commit_extents(min_epoch, None))
 
 
+def _read_former_directories(
+    manifest: Manifest, hosts: list[HostEntry], key: bytes
+) -> dict[str, CommitExtents]:
+    """Read the directories that the daemons of `hosts` have left, which no daemon serves."""
+    layout = manifest.layout
+    entries = [
+        replace(host, name=f"{host.name} (its earlier directory {path})", directory=path)
+        for host in hosts
+        for path in manifest.former_directories.get(host.name, [])
+    ]
+
+    def read_directory(host: RemoteHost) -> CommitExtents:
+        return host.get_commit_extents(layout.epoch, None, host.entry.directory or "")
+
+    return _ask_hosts(entries, key, layout.run_id, read_directory)
+
+
 def record_rollback(hosts: Iterable[HostEntry], key: bytes, run_id: str, reason: str) -> bool:
     """Fail the run on `hosts`, until `resume --force`. Return whether any of them has answered."""
     return bool(_ask_hosts(hosts, key, run_id, lambda host: host.record_rollback(reason)))
@@ -57,13 +76,15 @@ def compare_closed_stores(manifest: Manifest) -> tuple[str, set[str]]:
     """
     layout = manifest.layout
     hosts = layout.list_copy_holders()
-    if not layout.has_voters() or layout.is_forced or len(hosts) == 1:
+    has_witness = len(hosts) > 1 or bool(manifest.former_directories)
+    if not layout.has_voters() or layout.is_forced or not has_witness:
         return "", set()
     key = read_key(Path(manifest.key_file))
     with contextlib.ExitStack() as resources:
         former_daemons = RunDaemons(resources, manifest, hosts[len(layout.hosts) :], key).daemons
         hosts = [*layout.hosts, *(daemon.entry for daemon in former_daemons.values())]
         witnesses = read_holder_extents(hosts, key, layout.run_id, layout.epoch)
+        witnesses |= _read_former_directories(manifest, hosts, key)
     if names := set(map(layout.get_host_name, layout.node_hosts)) - witnesses.keys():
         raise ConnectionError(f"host {min(names)} did not list its commits")
     reason = describe_lost_commit(layout, witnesses, select_store_histories(layout, witnesses))

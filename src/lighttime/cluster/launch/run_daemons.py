@@ -37,8 +37,14 @@ def record_host_directories(
     recorded = manifest.host_directories | {name: path for name, path in paths.items() if path}
     if recorded == manifest.host_directories:
         return manifest
+    former = {
+        name: sorted({path, *manifest.former_directories.get(name, [])} - {recorded[name]})
+        for name, path in manifest.host_directories.items()
+        if path != recorded[name]
+    }
     changes = {
         "host_directories": recorded,
+        "former_directories": manifest.former_directories | former,
         "copied_epoch": max(copied_epoch, manifest.copied_epoch),
     }
     return update_manifest(directory, None, manifest.layout.run_id, **changes)

@@ -73,7 +73,7 @@ class Voters:
             listed = hosts.setdefault(host.name, host)
             if (listed.address, listed.port) != (host.address, host.port):
                 moved_names.add(host.name)
-                name = f"{host.name} at {host.address} port {host.port}"
+                name = host.get_qualified_name()
                 hosts[name] = replace(host, name=name)
         # A rebuild takes the run over from a directory that may still exist, and may vote.
         original = find_original_directory(layout) if manifest.is_rebuilt else None
@@ -195,7 +195,7 @@ class Voters:
         layout = self.known.layout
         addresses = {(host.entry.address, host.entry.port) for host in self.hosts}
         hosts = [
-            replace(host, name=f"{host.name} at {host.address} port {host.port}")
+            replace(host, name=host.get_qualified_name())
             for host in (layout.list_copy_holders() if self._is_resuming else [])
             if (host.address, host.port) not in addresses
         ]

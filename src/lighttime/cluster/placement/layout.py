@@ -1,7 +1,7 @@
 """Which host runs each node of a run, and which hosts hold its mirrors."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Annotated, Final, Literal
 
 import msgspec
@@ -35,6 +35,11 @@ class HostEntry(msgspec.Struct, frozen=True):
     def get_identity(self) -> tuple[str, int, str, bool]:
         """Return the leading fields; only a launcher uses the others."""
         return self.address, self.port, self.name, self.voter_only
+
+    def get_qualified_name(self) -> str:
+        """Return a name that differs from that of a successor at another address."""
+        suffix = f" at {self.address} port {self.port}"
+        return self.name.removesuffix(suffix) + suffix
 
 
 class DirectoryIdentity(msgspec.Struct, frozen=True):
@@ -74,7 +79,7 @@ class Layout(msgspec.Struct, frozen=True):
     # Set only if a failover began this epoch: the `epoch_id` of the last that a command began.
     base_epoch_id: str = ""
     lost_hosts: list[HostEntry] = []  # removed by failovers; they rejoin once they answer
-    retired_hosts: list[HostEntry] = []  # omitted by `resume --hosts`; they never rejoin
+    retired_hosts: list[HostEntry] = []  # omitted or replaced by `resume --hosts`; none rejoins
     home_hosts: list[str] = []  # the name of each node's preferred host; empty means `node_hosts`
     commands: tuple[Command, ...] = ()  # that the voters chose in earlier epochs
     start_counts: list[int] = []  # `NodeStatus.start_count` when this epoch was proposed
@@ -165,14 +170,28 @@ def restore_launcher_keys(layout: Layout, entries: list[HostEntry]) -> Layout:
     )
 
 
-def list_omitted_hosts(layout: Layout, hosts: list[HostEntry]) -> list[HostEntry]:
-    """Return the copy holders of `layout` whose name and address no entry of `hosts` has."""
-    names, addresses = {h.name for h in hosts}, {(h.address, h.port) for h in hosts}
-    return [
-        host
-        for host in layout.list_copy_holders()
-        if host.name not in names and (host.address, host.port) not in addresses
-    ]
+def list_omitted_hosts(
+    layout: Layout, hosts: list[HostEntry], directories: Mapping[str, str] | None = None
+) -> list[HostEntry]:
+    """Return the copy holders of `layout` whose address no entry of `hosts` has.
+
+    One whose name is listed gets a qualified name, and its entry of `Manifest.host_directories`.
+    """
+    successors, addresses = {h.name: h for h in hosts}, {(h.address, h.port) for h in hosts}
+
+    def rename_replaced_host(host: HostEntry) -> HostEntry:
+        if (successor := successors.get(host.name)) is None:
+            return host
+        has_same_disk = (successor.ssh, successor.directory) == (host.ssh, host.directory)
+        return msgspec.structs.replace(
+            host,
+            name=host.get_qualified_name(),
+            ssh=None if has_same_disk else host.ssh,
+            directory=(directories or {}).get(host.name, host.directory),
+        )
+
+    holders = layout.list_copy_holders()
+    return [rename_replaced_host(h) for h in holders if (h.address, h.port) not in addresses]
 
 
 class Origin(msgspec.Struct, frozen=True):

@@ -16,6 +16,7 @@ import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.errors import DiskFullTimeoutError
+from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.inventory import read_commit_extents, read_replica_versions
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
@@ -204,6 +205,9 @@ class RequestServer:
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
+            case messages.GetCommitExtents(run_id, min_epoch, nodes, former_path) if former_path:
+                state = HostState(Path(former_path, "runs", run_id), run_id)
+                return read_commit_extents(state, min_epoch, nodes)
             case messages.GetCommitExtents(run_id, min_epoch, nodes):
                 host = self._registry.find_run(run_id)
                 return (

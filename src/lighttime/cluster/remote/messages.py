@@ -117,6 +117,7 @@ class GetCommitExtents(RunRequest, frozen=True):
 
     min_epoch: int
     nodes: list[int] | None = None  # None means all
+    directory: str = ""  # one that the daemon has used before; "" means its current one
 
 
 class RecordRollback(RunRequest, frozen=True):

@@ -170,9 +170,11 @@ class RemoteHost(DaemonClient):
         reply = self.send_request(messages.GetInventory(self._run_id))
         return msgspec.msgpack.decode(reply, type=HostInventory)
 
-    def get_commit_extents(self, min_epoch: int, nodes: list[int] | None) -> CommitExtents:
-        reply = self.send_request(messages.GetCommitExtents(self._run_id, min_epoch, nodes))
-        return msgspec.msgpack.decode(reply, type=CommitExtents)
+    def get_commit_extents(
+        self, min_epoch: int, nodes: list[int] | None, directory: str = ""
+    ) -> CommitExtents:
+        request = messages.GetCommitExtents(self._run_id, min_epoch, nodes, directory)
+        return msgspec.msgpack.decode(self.send_request(request), type=CommitExtents)
 
     def record_rollback(self, reason: str) -> None:
         self.send_request(messages.RecordRollback(self._run_id, reason))

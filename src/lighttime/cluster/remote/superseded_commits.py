@@ -31,7 +31,9 @@ def report_lost_commits(
             if host.state.read_assignment() != assignment:
                 return
             entries = [*layout.list_copy_holders(), *(host.get_known_layout() or layout).hosts]
-            others = {entry.name: entry for entry in entries if entry.name != name}
+            # A host at another address may have `name`, and the only replicas of the next epoch.
+            own_address = layout.get_address(assignment.host)
+            others = {e.name: e for e in entries if (e.address, e.port) != own_address}
             pending_nodes -= compare_with_later_epoch(layout, name, own, [*others.values()], key)
             if not pending_nodes or closed.wait(delay):
                 return
