@@ -8,13 +8,6 @@ Found by an independent test of aabbd0fe, stalls and operator parts. No fix has 
 - **Cause:** Neither `serve_mirrors` nor `Supervisor._fork_children` catches the error.
 - **Expected failure:** `test_mirror_server_survives_a_failed_fork` in `tests/emulator/test_open_fault_bugs.py`.
 
-## `stalls-paused-receiver-disconnected`, `stalls-stalling-mirror-restarts-copy`
-
-- **Symptom:** A receiver that is paused for over 10 s during a large reply is disconnected. A mirror whose disk stalls as long starts its
-  copy again.
-- **Cause:** `set_unacknowledged_timeout` sets `TCP_USER_TIMEOUT`, which Linux also applies to the zero window of a live peer.
-- **Expected failure:** `test_peer_that_acknowledges_but_does_not_read_stays_connected` in `tests/transport/test_open_timeout_bugs.py`.
-
 ## `stalls-transient-error-rejects-checkpoint`
 
 - **Symptom:** ENOMEM while a checkpoint is read deletes it, so an unpaced run can restart from plan time 0.

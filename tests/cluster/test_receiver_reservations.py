@@ -10,7 +10,6 @@ from lighttime.emulator.client_protocol import Receive
 from tests.support.paced_cluster import Cluster
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/open-paused-receiver-loses-endpoint.md")
 def test_receiver_that_does_not_read_a_large_reply_keeps_its_endpoint(testbed):
     cluster = Cluster(testbed)
     cluster.start_run("a")

@@ -1,14 +1,12 @@
 """Runs on several host daemons, all on loopback."""
 
 import contextlib
-import ctypes
 import getpass
 import os
 import pwd
 import random
 import shutil
 import socket
-import struct
 import subprocess
 import sys
 import threading
@@ -41,9 +39,7 @@ from tests.support.cluster import (
     wait_until,
 )
 from tests.support.commands import capture_command
-
-SO_ATTACH_FILTER = 26
-BPF_RET = 6
+from tests.support.packet_filters import drop_incoming_packets
 
 
 def assert_bad_clients_are_refused(testbed, daemon):
@@ -156,18 +152,6 @@ def test_status_names_a_failing_mirror_and_prints_stacks(testbed, scenario_direc
     assert f"== node rover on {rover.host}, pid {status.nodes[0].pid}\n" in output
     owner_path.rmdir()
     assert wait_for_status(run_directory, "running").nodes[0].pid == status.nodes[0].pid
-
-
-def drop_incoming_packets(descriptor):
-    """Attach a socket filter, so that `descriptor` sends no acknowledgement or reset."""
-    instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
-    program = struct.pack("HP", 1, ctypes.addressof(instruction))
-    with socket.socket(fileno=os.dup(descriptor)) as stream:
-        stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
-        try:
-            stream.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
-        except PermissionError:
-            pytest.skip("this kernel requires CAP_NET_ADMIN for a filter on a TCP socket")
 
 
 def test_endpoint_is_released_when_its_receiver_is_unreachable(testbed, scenario_directory):

@@ -1,13 +1,15 @@
 """A blocking message connection with the same wire format as `connection.Connection`."""
 
 import contextlib
+import errno
+import os
 import select
 import socket
 import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
-from typing import Self
+from typing import Final, Self
 
 from lighttime.store.interface import Buffer
 from lighttime.transport.framing import (
@@ -21,8 +23,10 @@ from lighttime.transport.framing import (
 from lighttime.transport.sockets import (
     HANDSHAKE_TIMEOUT_SECONDS,
     Address,
+    abort_connection,
     configure_socket,
     connect_socket,
+    is_peer_unreachable,
     set_deadline,
 )
 from lighttime.transport.tls import TlsSession
@@ -31,18 +35,7 @@ from lighttime.transport.tls import TlsSession
 # raises an exception to end the transfer, or returns to continue it.
 StallHandler = Callable[[float], None]
 
-
-def _transfer_bytes(transfer: Callable[[], int], on_stall: StallHandler | None) -> int:
-    if on_stall is None:
-        return transfer()
-    start_time = time.monotonic()
-    while True:
-        try:
-            return transfer()
-        except TimeoutError as error:
-            if error.errno is not None:  # the kernel has ended the connection
-                raise
-        on_stall(time.monotonic() - start_time)
+_CHECKS_PER_TIMEOUT: Final = 10
 
 
 class PeerClosedError(ConnectionResetError):
@@ -70,6 +63,9 @@ class BlockingConnection:
         self._header = bytearray(HEADER_SIZE)
         self._body: bytearray | None = None
         self._offset = 0
+        self._timeout: float | None = None
+        self._unacknowledged_timeout = 0.0  # 0 means none
+        self._is_unreachable = False
         try:
             configure_socket(stream, key)
             if key is not None:
@@ -95,15 +91,24 @@ class BlockingConnection:
         """Return whether data or the end of the stream is available within `seconds`."""
         poller = select.poll()
         poller.register(self._stream, select.POLLIN)
-        return bool((self._session and self._session.has_input()) or poller.poll(seconds * 1000))
+        if (self._session and self._session.has_input()) or poller.poll(seconds * 1000):
+            return True
+        return seconds > 0 and self._abort_if_unreachable()
 
     def set_timeout(self, seconds: float | None) -> None:
         """Limit each wait. After TimeoutError, `receive` may be retried but `send` may not."""
+        self._timeout = seconds
+        if interval := self._unacknowledged_timeout / _CHECKS_PER_TIMEOUT:
+            seconds = interval if seconds is None else min(seconds, interval)
         self._stream.settimeout(seconds)
 
     def set_unacknowledged_timeout(self, seconds: float) -> None:
-        """Fail a TCP connection whose peer host has not acknowledged anything for `seconds`."""
-        self._stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(seconds * 1000))
+        """Fail a wait for a TCP peer whose host has not acknowledged anything for `seconds`.
+
+        A peer that only stops reading stays connected.
+        """
+        self._unacknowledged_timeout = seconds
+        self.set_timeout(self._timeout)
 
     def send(self, *parts: Buffer, on_stall: StallHandler | None = None) -> None:
         """Send the concatenation of `parts` as one message."""
@@ -139,10 +144,37 @@ class BlockingConnection:
     def close(self) -> None:
         self._stream.close()
 
+    def _abort_if_unreachable(self) -> bool:
+        timeout = self._unacknowledged_timeout
+        if timeout and is_peer_unreachable(self._stream, timeout):
+            self._is_unreachable = True
+            abort_connection(self._stream)
+        return self._is_unreachable
+
+    def _transfer_bytes(self, transfer: Callable[[], int], on_stall: StallHandler | None) -> int:
+        start_time = wait_start_time = time.monotonic()
+        while not self._is_unreachable:
+            try:
+                if (size := transfer()) or not self._is_unreachable:
+                    return size
+            except TimeoutError as error:
+                if error.errno is not None:  # the kernel has ended the connection
+                    raise
+                is_early = self._unacknowledged_timeout and (
+                    self._timeout is None or time.monotonic() < wait_start_time + self._timeout
+                )
+                if self._abort_if_unreachable() or is_early:
+                    continue
+                if on_stall is None:
+                    raise
+                on_stall(time.monotonic() - start_time)
+                wait_start_time = time.monotonic()
+        raise TimeoutError(errno.ETIMEDOUT, os.strerror(errno.ETIMEDOUT))
+
     def _write_socket(self, unsent: deque[Buffer], on_stall: StallHandler | None) -> None:
         send = partial(self._stream.sendmsg, unsent, (), socket.MSG_NOSIGNAL)
         while unsent:
-            remove_sent_bytes(unsent, _transfer_bytes(send, on_stall))
+            remove_sent_bytes(unsent, self._transfer_bytes(send, on_stall))
 
     def _fill_buffer(self, buffer: bytearray, on_stall: StallHandler | None) -> None:
         while self._offset < len(buffer):
@@ -156,7 +188,7 @@ class BlockingConnection:
         self._offset = 0
 
     def _read_socket(self, target: memoryview, on_stall: StallHandler | None) -> int:
-        if not (size := _transfer_bytes(partial(self._stream.recv_into, target), on_stall)):
+        if not (size := self._transfer_bytes(partial(self._stream.recv_into, target), on_stall)):
             raise PeerClosedError("the peer closed the connection")
         return size
 

@@ -1,7 +1,9 @@
 """Creation and options of Unix and TCP stream sockets."""
 
+import contextlib
 import errno
 import socket
+import struct
 import sys
 import time
 from collections.abc import Callable
@@ -20,6 +22,8 @@ _BACKLOG: Final = 4096
 _KEEPALIVE_SECONDS: Final = 3
 _MAX_USER_TIMEOUT_MS: Final = 2**31 - 1
 _ACCEPT_RETRY_SECONDS: Final = 0.1
+# `tcpi_retransmits`, `tcpi_probes` and `tcpi_last_ack_recv` of Linux's `struct tcp_info`.
+_TCP_INFO: Final = struct.Struct("2xBB52xI")
 
 
 def create_listener(address: Address) -> socket.socket:
@@ -86,6 +90,24 @@ def configure_socket(stream: socket.socket, key: bytes | None) -> None:
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_SECONDS)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_SECONDS)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _MAX_USER_TIMEOUT_MS)
+
+
+def is_peer_unreachable(stream: socket.socket, timeout: float) -> bool:
+    """Return whether the peer's host has answered no segment or probe for `timeout` seconds.
+
+    Unlike `TCP_USER_TIMEOUT`, this exempts a host that answers the probes of its zero window.
+    """
+    tcp_info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    retransmission_count, probe_count, silence_ms = _TCP_INFO.unpack(tcp_info)
+    # Window probes can be over `timeout` apart, and the answer to the last may be in flight.
+    return bool(silence_ms >= timeout * 1000 and max(retransmission_count, probe_count) > 1)
+
+
+def abort_connection(stream: socket.socket) -> None:
+    """Wake the threads that wait for the TCP `stream`, and let the kernel drop its unsent data."""
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1)
+    with contextlib.suppress(OSError):
+        stream.shutdown(socket.SHUT_RDWR)
 
 
 def _get_family(address: Address) -> socket.AddressFamily:

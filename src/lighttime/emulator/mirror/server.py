@@ -161,6 +161,7 @@ def _serve_connection(
                 send_message(connection, _create_error_reply(error))
                 # A node that is sending a copy reads the reply only after its last range.
                 stream.shutdown(socket.SHUT_WR)
+                stream.settimeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
                 while stream.recv(_DISCARD_SIZE):
                     pass
 
