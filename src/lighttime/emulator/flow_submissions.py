@@ -29,8 +29,7 @@ _MAX_SHARING_SIZE: Final = 1_000_000
 
 def find_sharing_limit(plan: Plan) -> int:
     """Return the payload size up to which listed submissions may share a header."""
-    rates = plan.contacts.rate
-    volume = compute_volume(_MAX_AIRTIME, int(rates.min()) if len(rates) else 0)
+    volume = compute_volume(_MAX_AIRTIME, plan.contacts.min_rate)
     storage_size: int = plan.storage_budgets[-1] // _MIN_STORED_COUNT - BUNDLE_STORAGE_OVERHEAD
     return min(volume, storage_size, _MAX_SHARING_SIZE)
 

@@ -10,6 +10,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND, UNLIMITED
+from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 
@@ -51,7 +52,7 @@ def measure_links(plan: Plan) -> tuple[FloatArray, IntArray]:
     pass_counts = np.diff(rows.searchsorted(contacts.offsets))
     links = np.arange(link_count).repeat(pass_counts)
     mean_logarithms = np.bincount(links, np.log1p(volumes), link_count) / pass_counts.clip(1)
-    budgets = np.array([node.storage_bytes for node in plan.nodes])[plan.link_destination]
+    budgets = plan.get_node_table().budgets[plan.link_destination]
     sizes = np.minimum(
         np.exp(mean_logarithms) / _MIN_BUNDLES_PER_PASS,
         budgets // MIN_STORED_BUNDLES - BUNDLE_STORAGE_OVERHEAD,
@@ -62,7 +63,7 @@ def measure_links(plan: Plan) -> tuple[FloatArray, IntArray]:
 
 def _find_widest_paths(plan: Plan, source: int, link_limits: IntArray) -> IntArray:
     """Return the largest minimum of `link_limits` on a path to each node, or 0 without a path."""
-    forwards = np.array([node.transit for node in plan.nodes])
+    forwards = plan.get_node_table().is_transit.copy()
     forwards[source] = True
     link_limits = link_limits * forwards[plan.link_source]
     limits = np.zeros(len(plan.nodes), dtype=np.int64)
@@ -81,18 +82,22 @@ class _RouteLimits:
         self._plan = weakref.proxy(plan)
         self._widest_paths: dict[int, IntArray] = {}  # by source
         self._path_capacities: dict[int, IntArray] = {}  # by source
-        self._forecast: dict[tuple[int, int], tuple[int, int]] = {}  # (largest submission, limit)
-        for flow in plan.flows:
-            pair = flow.bundle_source.node, flow.destination.node
-            size, limit = self._forecast.get(pair, (0, UNLIMITED))
-            self._forecast[pair] = max(size, flow.max_size), min(limit, flow.max_fragment_size)
+        # (largest submission, limit) of the pairs of nodes that this process has looked up.
+        self._forecast: dict[tuple[int, int], tuple[int, int]] = {}
+
+    def _get_forecast(self, source: int, destination: int) -> tuple[int, int]:
+        pair = source, destination
+        if pair not in self._forecast:
+            limits = get_flow_table(self._plan).find_size_limits(source, destination)
+            self._forecast[pair] = limits or (MIN_FRAGMENT_SIZE, UNLIMITED)
+        return self._forecast[pair]
 
     def get_derived_size(self, source: int, destination: int) -> int:
-        limit = self._forecast.get((source, destination), (0, UNLIMITED))[1]
+        limit = self._get_forecast(source, destination)[1]
         return limit if BASE_BUNDLE_SIZE < limit < UNLIMITED else BASE_BUNDLE_SIZE
 
     def find_limit(self, source: int, destination: int, size: int) -> int:
-        max_size, limit = self._forecast.get((source, destination), (MIN_FRAGMENT_SIZE, UNLIMITED))
+        max_size, limit = self._get_forecast(source, destination)
         if size <= max_size:
             return limit
         if source not in self._widest_paths:
@@ -104,7 +109,7 @@ class _RouteLimits:
         """Return the largest charge that all nodes of some path can store, or 0 without a path."""
         if source not in self._path_capacities:
             plan = self._plan
-            limits = np.array([node.bundle_capacity for node in plan.nodes])[plan.link_destination]
+            limits = plan.get_node_table().capacities[plan.link_destination]
             self._path_capacities[source] = _find_widest_paths(plan, source, limits)
         return int(self._path_capacities[source][destination])
 

@@ -14,6 +14,7 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from lighttime.plan.constants import DTN_EPOCH, MILLISECOND, NEVER, NORMAL, UNLIMITED
+from lighttime.plan.identity_cache import IdentityCache
 
 IntArray = NDArray[np.int64]
 FloatArray = NDArray[np.float64]
@@ -285,6 +286,11 @@ class ContactTable:
         """The link index of each row."""
         return np.repeat(np.arange(len(self.offsets) - 1), np.diff(self.offsets))
 
+    @cached_property
+    def min_rate(self) -> int:
+        """The least rate of any row, or 0 without rows."""
+        return int(self.rate.min()) if len(self.rate) else 0
+
 
 class Schedule(msgspec.Struct, frozen=True, eq=False):
     """The planned contacts before antenna limits and acquisition times shortened them."""
@@ -292,6 +298,28 @@ class Schedule(msgspec.Struct, frozen=True, eq=False):
     contacts: ContactTable  # the rows of one pass have equal acquisition times
     blocked: ContactTable  # the parts of `contacts` that have no antenna
     wired_links: IntArray  # they need no antenna at a node that has other links
+
+
+class NodeTable:
+    """The nodes of a plan as columns. A forked node that iterated over them would copy them."""
+
+    def __init__(self, nodes: list[Node]) -> None:
+        self.is_transit = np.array([node.transit for node in nodes], np.bool_)
+        self.budgets: IntArray = np.array([node.storage_bytes for node in nodes], np.int64)
+        self.capacities: IntArray = np.array([node.bundle_capacity for node in nodes], np.int64)
+        self.distinct_budgets: list[int] = sorted(set(self.budgets.tolist()), reverse=True)
+        self.distinct_capacities: list[int] = sorted(set(self.capacities.tolist()))
+
+
+def _index_links(link_ends: IntArray, nodes: list[Node]) -> tuple[IntArray, IntArray]:
+    """Return the links sorted by `link_ends`, and each node's offset in that order."""
+    links = np.argsort(link_ends, kind="stable")
+    return links, np.searchsorted(link_ends[links], np.arange(len(nodes) + 1)).astype(np.int64)
+
+
+_NODE_TABLES: Final = IdentityCache(NodeTable)
+_OUTBOUND_OFFSETS: Final = IdentityCache(lambda sources, nodes: _index_links(sources, nodes)[1])
+_INBOUND_INDEXES: Final = IdentityCache(_index_links)
 
 
 @dataclass(frozen=True)
@@ -330,17 +358,17 @@ class Plan:
     @cached_property
     def link_offsets(self) -> IntArray:
         """Node `i` transmits on links `link_offsets[i]:link_offsets[i + 1]`."""
-        return np.searchsorted(self.link_source, np.arange(len(self.nodes) + 1)).astype(np.int64)
+        return _OUTBOUND_OFFSETS.get_value(self.link_source, self.nodes)
 
     @cached_property
     def storage_budgets(self) -> list[int]:
         """The distinct storage budgets of the nodes, descending."""
-        return sorted({node.storage_bytes for node in self.nodes}, reverse=True)
+        return self.get_node_table().distinct_budgets
 
     @cached_property
     def bundle_capacities(self) -> list[int]:
         """The distinct values of `Node.bundle_capacity`, ascending."""
-        return sorted({node.bundle_capacity for node in self.nodes})
+        return self.get_node_table().distinct_capacities
 
     @cached_property
     def min_permanent_duration(self) -> int:
@@ -362,6 +390,13 @@ class Plan:
     def start_unix_time(self) -> int:
         """The Unix time of plan time 0, in nanoseconds."""
         return DTN_EPOCH + self.epoch_ms * MILLISECOND
+
+    def get_node_table(self) -> NodeTable:
+        return _NODE_TABLES.get_value(self.nodes)
+
+    def get_inbound_index(self) -> tuple[IntArray, IntArray]:
+        """Return (links, offsets). Node `i` receives on `links[offsets[i]:offsets[i + 1]]`."""
+        return _INBOUND_INDEXES.get_value(self.link_destination, self.nodes)
 
     def describe_endpoint(self, endpoint: Endpoint) -> str:
         return f"{self.nodes[endpoint.node].name}:{endpoint.service}"
@@ -388,8 +423,17 @@ class Plan:
         return range(int(self.link_offsets[node]), int(self.link_offsets[node + 1]))
 
     def get_inbound_links(self, node: int) -> list[int]:
-        links: list[int] = np.flatnonzero(self.link_destination == node).tolist()
+        links: list[int] = self._select_inbound_links(node).tolist()
         return links
+
+    def count_senders(self, node: int) -> int:
+        """Return the number of nodes that have a link to `node`."""
+        senders = self.link_source[self._select_inbound_links(node)]
+        return int(np.count_nonzero(np.diff(senders, prepend=-1)))
+
+    def _select_inbound_links(self, node: int) -> IntArray:
+        links, offsets = self.get_inbound_index()
+        return links[offsets[node] : offsets[node + 1]]
 
     def group_links_by_neighbor(
         self, node: int
@@ -406,6 +450,6 @@ class Plan:
 
     def get_neighbors(self, node: int) -> list[int]:
         """Return the nodes that share a link with `node` in either direction, ascending."""
-        outbound = self.link_destination[self.link_source == node]
-        inbound = self.link_source[self.link_destination == node]
+        outbound = self.link_destination[self.link_offsets[node] : self.link_offsets[node + 1]]
+        inbound = self.link_source[self._select_inbound_links(node)]
         return sorted({*outbound.tolist(), *inbound.tolist()})

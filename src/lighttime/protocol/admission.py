@@ -2,6 +2,7 @@
 
 from lighttime.ledger.schema import SERVICES, STREAM_KIND_SHIFT
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED
+from lighttime.plan.policy_table import get_policy_table
 from lighttime.protocol.bp.fragment_series import fragment_into_series, get_bundle_range
 from lighttime.protocol.bp.header import (
     Header,
@@ -103,13 +104,12 @@ class Admission:
     def record_services(self, header: Header, first: int, count: int) -> None:
         """Let the audit find the link policies of client submissions or reports."""
         context = self._context
-        for policy in context.plan.policies:
-            if (policy.source.node, policy.destination.node) == (header.source, header.destination):
-                source, destination = header.source_service, header.destination_service
-                context.ledger.append(
-                    context.now, SERVICES, header.stream, first, count, source, destination
-                )
-                return
+        plan, pair = context.plan, (header.source, header.destination)
+        if plan.policies and pair in get_policy_table(plan).node_pairs:
+            source, destination = header.source_service, header.destination_service
+            context.ledger.append(
+                context.now, SERVICES, header.stream, first, count, source, destination
+            )
 
     def _record_acceptance(self, header: Header, first: int, count: int, size: int) -> None:
         self._context.ledger.record_acceptance(

@@ -4,17 +4,16 @@ import numpy as np
 
 from lighttime.plan.constants import ALL_LINK_TYPES
 from lighttime.plan.model import IntArray, Plan
+from lighttime.plan.policy_table import get_endpoint_key, list_node_policies
 from lighttime.protocol.bp.header import Header
 
 
 class LinkPolicy:
     def __init__(self, plan: Plan, node: int) -> None:
         self._masks: dict[tuple[int, int, int, int], int] = {}  # by both endpoints
-        for policy in plan.policies:
-            if policy.node == node:
-                source, destination = policy.source, policy.destination
-                key = (source.node, source.service, destination.node, destination.service)
-                self._masks[key] = self._masks.get(key, ALL_LINK_TYPES) & policy.link_mask
+        for policy in list_node_policies(plan, node):
+            key = get_endpoint_key(policy.source, policy.destination)
+            self._masks[key] = self._masks.get(key, ALL_LINK_TYPES) & policy.link_mask
 
     def get_link_mask(self, header: Header) -> int:
         if not self._masks:

@@ -3,6 +3,7 @@
 from typing import Final
 
 from lighttime.plan.constants import BULK, CONTROL, EXPEDITED, NEVER
+from lighttime.plan.policy_table import list_node_policies
 from lighttime.protocol.aggregation import Aggregator
 from lighttime.protocol.custody.transfers import TransferTable
 from lighttime.protocol.forwarding.bound_queue import EvictionDecision
@@ -44,8 +45,8 @@ class LinkScheduler:
             for other in self._parallel
             if all(
                 policy.link_mask & other.type_bit
-                for policy in self._context.plan.policies
-                if policy.node == self._context.node and policy.link_mask & self._type_bit
+                for policy in list_node_policies(self._context.plan, self._context.node)
+                if policy.link_mask & self._type_bit
             )
         ]
 

@@ -21,9 +21,9 @@ import numpy as np
 
 from lighttime.emulator.capture.recorder import capture_simulation
 from lighttime.emulator.driver import ChildUsage
-from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_process import warm_up
 from lighttime.emulator.node_snapshots import NodeFiles
+from lighttime.emulator.plan_caches import fill_plan_caches
 from lighttime.emulator.route_prefetch import prefetch_cost_tables
 from lighttime.emulator.shards import round_kernels
 from lighttime.emulator.shards.mailbox import Mailbox
@@ -44,7 +44,6 @@ from lighttime.plan.garbage_collection import use_replay_thresholds
 from lighttime.plan.huge_pages import remap_code_to_huge_pages
 from lighttime.plan.memory import get_anonymous_bytes
 from lighttime.scenario.run_config import RunConfig
-from lighttime.store.memory import MemoryStore
 from lighttime.transport.system_calls import set_parent_death_signal
 
 _AWAITED_SIGNALS: Final = {signal.SIGTERM, signal.SIGCHLD}
@@ -132,7 +131,7 @@ def _run_children(request: ShardRequest) -> int:
     assert run_config
     shard_count, node_count = len(request.row_mailboxes), len(request.owners)
     share_cost_tables(run_config)
-    EmulatedNode(run_config, 0, MemoryStore())  # fills the caches of the plan
+    fill_plan_caches(run_config)
     table = round_kernels.create_round_table(shard_count, node_count)
     table.progress_times[:] = files.snapshot.time if files else 0
     create_shard = partial(

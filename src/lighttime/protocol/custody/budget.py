@@ -23,7 +23,7 @@ def find_largest_bundle(plan: Plan, max_bundle_size: int | None) -> int:
     """Return the charge of a bundle of the largest forecast submission, or 0 without flows."""
     if not plan.flows:
         return 0
-    flow = plan.flows[int(get_flow_table(plan).max_sizes.argmax())]
+    flow = plan.flows[get_flow_table(plan).largest_index]
     size: int = flow.max_size
     fragment_size = choose_fragment_size(
         plan, max_bundle_size, flow.source.node, flow.destination.node, size

@@ -60,7 +60,7 @@ class TrafficForecast:
         self.max_lifetime = 0  # in transit
         self.largest_submission = 0  # the charge of the node's own
         table = get_flow_table(plan)
-        size = int(table.max_sizes[table.destinations == node].max(initial=0))
+        size = table.find_largest_delivery(node)
         base_size = max_bundle_size or BASE_BUNDLE_SIZE
         self.largest_delivery = compute_charge(size, base_size) if size else 0
         # The charge of the largest bundle that starts at, passes or ends at the node.
@@ -76,11 +76,8 @@ class TrafficForecast:
                 (previous_hop, next_hop, size)
             )
         groups: dict[tuple[int, int, int], list[Flow]] = {}
-        node_count = len(plan.nodes)
-        is_candidate = np.isin(
-            table.sources * node_count + table.destinations, columns[-1] * node_count + columns[1]
-        )
-        for index in np.flatnonzero(is_candidate).tolist():
+        pairs = {(source, destination) for source, destination, _ in hops}
+        for index in sorted([index for pair in pairs for index in table.list_pair_flows(*pair)]):
             flow = plan.flows[index]
             key = (flow.source.node, flow.destination.node, flow.priority)
             if key in hops and flow.count_submissions(plan.end):

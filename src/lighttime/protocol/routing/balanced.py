@@ -17,6 +17,7 @@ from lighttime.protocol.routing.route import Route, RouteHop, WindowLoads
 from lighttime.protocol.routing.search import RouteSearch
 
 _MIN_PRUNE_COUNT: Final = 64
+_MAX_CACHED_HOP_COUNT: Final = 1024
 _MIN_INTACT_SHARE: Final = 0.001  # of a link's segments; it keeps the airtime finite
 
 FallbackKey = tuple[int, int, int, int]
@@ -53,7 +54,8 @@ class BalancedRouter(Router):
         self.hop_costs: list[int] = [*tables["hop_costs"].tolist(), MIN_HOP_COST]
         self.outages = OutageTable()
         self._plan = plan
-        self._inbound_keys: dict[int, dict[int, list[int]]] = {}  # by receiver
+        self._link_keys: dict[tuple[int, int], list[int]] = {}  # by sender and receiver
+        self._sender_counts: dict[int, int] = {}  # by receiver
         # (size, arrival) of a route, by its node, start time, destination and policy index.
         self.fallbacks: dict[FallbackKey, tuple[int, int]] = {}
         self._prune_count = _MIN_PRUNE_COUNT
@@ -100,19 +102,25 @@ class BalancedRouter(Router):
             self._prune_count = max(_MIN_PRUNE_COUNT, 2 * len(self.fallbacks))
         self.fallbacks[key] = size, arrival
 
-    def get_inbound_keys(self, receiver: int) -> dict[int, list[int]]:
-        """Return the search's keys of the links into `receiver`, by sender."""
-        keys = self._inbound_keys.get(receiver)
+    def list_link_keys(self, sender: int, receiver: int) -> list[int]:
+        """Return the search's keys of the links from `sender` to `receiver`."""
+        keys = self._link_keys.get((sender, receiver))
         if keys is None:
-            for cached in list(self._inbound_keys):  # only the hops around an outage need them
-                if not self.outages.list_outages(cached):
-                    del self._inbound_keys[cached]
-            keys = self._inbound_keys[receiver] = {}
-            senders = self._plan.link_source.data
-            for link in self._plan.get_inbound_links(receiver):
-                sender: int = senders[link]
-                keys.setdefault(sender, []).append(self.search.get_link_key(link))
+            if len(self._link_keys) >= _MAX_CACHED_HOP_COUNT:
+                self._link_keys.clear()
+            links = self._plan.find_links(sender, receiver)
+            keys = [self.search.get_link_key(link) for link in links]
+            self._link_keys[sender, receiver] = keys
         return keys
+
+    def list_inbound_keys(self, receiver: int) -> list[int]:
+        """Return the search's keys of all links into `receiver`."""
+        return [self.search.get_link_key(link) for link in self._plan.get_inbound_links(receiver)]
+
+    def count_senders(self, receiver: int) -> int:
+        if receiver not in self._sender_counts:
+            self._sender_counts[receiver] = self._plan.count_senders(receiver)
+        return self._sender_counts[receiver]
 
     def find_detour_arrival(self, now: int, destination: int, full_neighbor: int) -> int:
         return self.search.find_detour_arrival(self.node, destination, now, full_neighbor)

@@ -90,7 +90,7 @@ class RouteFinder:
         if is_late and self._failed_nodes and not self._awaits_recovery:
             self._awaits_recovery = True
             for node in self._failed_nodes:
-                for key in self.router.get_inbound_keys(node)[self.router.node]:
+                for key in self.router.list_link_keys(self.router.node, node):
                     self.ready_times[key] = self.forbidden.get(key, 0)
             route = self._find_cheapest(bundle, expiry)
         if self._avoided_keys and (route is None or route.arrival > expiry):
@@ -164,8 +164,7 @@ class RouteFinder:
             and receiver not in self._failed_nodes
             and outages.has_outage(router.node, receiver)
         ):
-            sender_count = len(router.get_inbound_keys(receiver))
-            end = outages.find_failure_end(router.node, receiver, sender_count)
+            end = outages.find_failure_end(router.node, receiver, router.count_senders(receiver))
             if end > self.now:
                 self._failed_nodes.append(receiver)
                 self.valid_until = min(self.valid_until, end)
@@ -178,13 +177,17 @@ class RouteFinder:
 
     def _avoid_node(self, receiver: int, ready_times: dict[int, int]) -> None:
         """Add all outages of the hops into `receiver`, to save a search for each."""
-        keys = self.router.get_inbound_keys(receiver)
-        senders = [outage.sender for outage in self.router.outages.list_outages(receiver)]
-        for sender in list(keys) if receiver in self._failed_nodes else senders:
-            resume_time = self._get_resume_time(sender, receiver)
+        router = self.router
+        if receiver in self._failed_nodes:
+            own_keys = router.list_link_keys(router.node, receiver)
+            for key in router.list_inbound_keys(receiver):
+                if key not in own_keys:
+                    ready_times[key] = NEVER
+        for outage in router.outages.list_outages(receiver):
+            resume_time = self._get_resume_time(outage.sender, receiver)
             if resume_time > self.now:
                 self.valid_until = min(self.valid_until, resume_time)
-                for key in keys.get(sender, []):
+                for key in router.list_link_keys(outage.sender, receiver):
                     ready_times[key] = max(resume_time, ready_times.get(key, 0))
         if receiver not in self.avoided_nodes:
             self.avoided_nodes.append(receiver)

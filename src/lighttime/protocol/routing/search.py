@@ -1,6 +1,7 @@
 """Route search over the shared contact graph."""
 
 import threading
+from functools import lru_cache
 from typing import Final
 from weakref import WeakValueDictionary
 
@@ -24,6 +25,7 @@ _NO_RESTRICTIONS: Final = view_read_only(np.empty((0, 2), dtype=np.int64))
 _WORKSPACE: Final = np.empty((32768, WORKSPACE_WIDTH), dtype=np.int64)
 # A process with this many routers keeps the workspace of cost tables; a node process does not.
 _MIN_WORKSPACE_USER_COUNT: Final = 32
+_SCRATCH_CACHE_SIZE: Final = 4
 _MIN_NUMPY_SORT_COUNT: Final = 128  # restrictions; NumPy's calls take as long as sorting these
 
 
@@ -55,6 +57,14 @@ def _encode_restrictions(ready_times: dict[int, int]) -> IntArray:
     return rows
 
 
+@lru_cache(maxsize=_SCRATCH_CACHE_SIZE)
+def _get_scratch(thread_id: int, node_count: int) -> IntArray:
+    """Return the thread's `scratch` for `search_route`. A fork copies only the pages it writes."""
+    scratch = np.zeros(3 * node_count, dtype=np.int64)
+    scratch[node_count:] = -1
+    return scratch
+
+
 @mypyc_attr(weakrefs=True)
 class SearchTables:
     """The views of `tables` and the scratch array that the routers of one thread share.
@@ -63,14 +73,14 @@ class SearchTables:
     """
 
     def __init__(self, tables: dict[str, IntArray], processing_delay: int) -> None:
+        self._arguments = tables, processing_delay
         self._arrays = list(tables.values())  # their identities are the key of this instance
         self.windows = view_read_only(tables["windows"])
         self.links = view_read_only(tables["links"])
         self.nodes = view_read_only(tables["nodes"])
         self.outbound = view_read_only(tables["outbound"])
         self.inbound = view_read_only(tables["inbound"])
-        self.scratch = np.zeros(3 * self.nodes.shape[1], dtype=np.int64)
-        self.scratch[self.nodes.shape[1] :] = -1  # the route's part takes memory only once written
+        self.scratch = _get_scratch(threading.get_ident(), self.nodes.shape[1])
         # Their items are read without a call into NumPy.
         self.route_windows = self.scratch.data
         self.starts = self.windows[graph.START].data
@@ -84,6 +94,10 @@ class SearchTables:
         self.storages = self.nodes[graph.STORAGE].data
         self.cost_tables = CostTables(tables, processing_delay) if "targets" in tables else None
         self.user_count = 0
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """A checkpoint omits `scratch`."""
+        return SearchTables, self._arguments
 
 
 _search_tables: Final[WeakValueDictionary[tuple[int, ...], SearchTables]] = WeakValueDictionary()

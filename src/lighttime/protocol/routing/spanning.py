@@ -45,8 +45,9 @@ class SpanningRouter:
             return NEVER
         ready_times: dict[int, int] = {}
         for receiver in router.outages.list_receivers() if avoids_outages else []:
-            for sender, keys in router.get_inbound_keys(receiver).items():
-                ready_times |= dict.fromkeys(keys, router.outages.get_resume_time(sender, receiver))
+            for outage in router.outages.list_outages(receiver):
+                for key in router.list_link_keys(outage.sender, receiver):
+                    ready_times[key] = outage.until
         return router.search.find_route(
             router.node,
             holding.destination,
