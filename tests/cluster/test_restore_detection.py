@@ -12,7 +12,7 @@ import pytest
 
 from lighttime.client import Client, NodeUnreachableError
 from lighttime.cluster.launch.epoch_change import renew_epoch
-from lighttime.cluster.local import inventory
+from lighttime.cluster.local import replica_files
 from lighttime.cluster.local.inventory import read_commit_extents
 from lighttime.cluster.local.process_lock import is_process_alive
 from lighttime.cluster.local.store_moves import demote_stores
@@ -143,7 +143,7 @@ def test_commit_during_the_inventory_is_not_taken_for_a_lost_frame(cluster):
     """Node rover commits after each read of a log, as it does under load."""
     cluster.start_run("ab")
     cluster.submit_bundle("early")
-    layout, read_history = read_manifest(cluster.run_directory).layout, inventory._read_history
+    layout, read_history = read_manifest(cluster.run_directory).layout, replica_files._read_history
 
     def read_history_and_commit(directory):
         history = read_history(directory)
@@ -155,7 +155,7 @@ def test_commit_during_the_inventory_is_not_taken_for_a_lost_frame(cluster):
         return {name: read_commit_extents(state, layout.epoch) for name, state in states.items()}
 
     witnesses = read_extents()
-    with patch.object(inventory, "_read_history", read_history_and_commit):
+    with patch.object(replica_files, "_read_history", read_history_and_commit):
         assert describe_outdated_store(layout, witnesses, read_extents()) == ""
 
 

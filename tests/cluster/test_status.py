@@ -292,3 +292,17 @@ def test_stop_waits_for_a_missing_host_after_the_launcher_was_paused(tmp_path, h
     with closing(Deployment(LAYOUT, hosts)) as deployment, pytest.raises(monitor.MissingHostsError):
         monitor.Monitor(tmp_path, deployment, stop_requested, on_status).watch_run()
     assert on_status.call_count == monitor.STOP_TIMEOUT_S + 3
+
+
+def test_recovering_host_is_named_while_the_run_starts_again(tmp_path, hosts, node_locks):
+    def read_causes(**changes):
+        statuses = [hosts[0].get_status(), replace(hosts[1].get_status(), **changes)]
+        status = build_run_status(tmp_path, MANIFEST, statuses, is_inspected=True)
+        assert status.state == "starting"
+        return status.waiting_for
+
+    get_row(hosts[1])[context.STATUS_PHASE] = context.PHASE_STARTING
+    assert read_causes() == ["host b, which is starting its nodes"]
+    assert read_causes(is_confirming=True) == [
+        "host b, which is confirming its epoch and comparing its disk with the other hosts"
+    ]

@@ -11,9 +11,10 @@ from xxhash import xxh3_64_digest
 
 from lighttime.cluster.placement.layout import HostEntry, Layout, relocate_nodes
 from lighttime.cluster.placement.witnesses import list_consulted_hosts, list_witness_hosts
-from lighttime.emulator.mirror.witness import WitnessClient, get_witness_path
+from lighttime.emulator.mirror.witness import WitnessClient
 from lighttime.store.errors import FencedError, RolledBackStoreError, StoreError
 from lighttime.store.interface import NO_FRAME
+from lighttime.store.layout import get_witness_path
 from lighttime.store.watermark import read_watermark
 from tests.support.cluster import wait_until
 from tests.support.mirror_host import KEY, MirrorHost

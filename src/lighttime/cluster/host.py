@@ -24,6 +24,7 @@ class HostStatus(msgspec.Struct):
     is_standby: bool = False  # a failover has ended its nodes, and may start them again
     failover_problem: str = ""  # why a failover that is due cannot proceed
     missing_voters: list[str] = []  # without which it cannot confirm `epoch` and start its nodes
+    is_confirming: bool = False  # it starts no node until it has confirmed `epoch` and its disk
     host_name: str = ""  # in its assignment
     daemon_id: str = ""  # random, for each daemon process
     directory: str = ""  # the daemon's `RunRegistry.reported_directory`

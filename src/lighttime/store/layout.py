@@ -2,7 +2,7 @@
 
 import os
 import shutil
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Final, Literal
@@ -20,7 +20,14 @@ from lighttime.store.file_io import (
     read_range,
     write_range,
 )
-from lighttime.store.log_format import SECTOR_SIZE, Offset, Segment, find_active_segment
+from lighttime.store.log_format import (
+    SECTOR_SIZE,
+    LogData,
+    Offset,
+    Segment,
+    find_active_segment,
+    parse_segment,
+)
 from lighttime.store.unsynced_files import forget_files, sync_tracked_file, track_file
 
 FileName = Literal["log-0", "log-1", "ledger", "payload", "restored"]
@@ -28,6 +35,7 @@ LOG_NAMES: Final[tuple[FileName, FileName]] = ("log-0", "log-1")
 ARCHIVE_NAME: Final = "ledger"
 PAYLOAD_NAME: Final = "payload"
 RESTORED_NAME: Final = "restored"  # exists from a catch-up until the next snapshot
+SUMMARY_NAME: Final = "summary"  # see `log_summary`
 CURRENT_NAME: Final = "current"
 WATERMARK_NAME: Final = "watermark"
 TERM_NAME: Final = "term"
@@ -60,7 +68,13 @@ def get_watermark_path(run_directory: Path, node: int) -> Path:
     return run_directory / "control" / "witnesses" / str(node)
 
 
-def read_active_segment(files_directory: Path) -> tuple[int, Segment]:
+def get_witness_path(mirror_directory: Path, node: int, first_epoch: int = 0) -> Path:
+    return mirror_directory / f"{node}-{first_epoch}.witness"
+
+
+def read_active_segment(
+    files_directory: Path, parse_log: Callable[[LogData], Segment] = parse_segment
+) -> tuple[int, Segment]:
     """Return the index and content of the current log file in `files_directory`."""
     for name in (*LOG_NAMES, ARCHIVE_NAME, PAYLOAD_NAME):
         if not (files_directory / name).is_file():
@@ -71,6 +85,7 @@ def read_active_segment(files_directory: Path) -> tuple[int, Segment]:
         return find_active_segment(
             [bytes(read_range(fd, 0, SECTOR_SIZE)) for fd in fds],
             lambda index: read_prefix(fds[index], os.fstat(fds[index]).st_size),
+            parse_log,
         )
 
 

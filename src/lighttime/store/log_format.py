@@ -7,7 +7,7 @@ frames at once; if they are torn, it counts as corrupt and is copied again.
 
 import mmap
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Annotated, Final, NamedTuple
 
@@ -79,6 +79,14 @@ class Segment:
     frames: list[Frame]
     size: int  # the offset of the next frame
     last_frame_header: tuple[int, bytes]  # its offset and bytes
+    content: memoryview  # the first `size` bytes of the log
+
+
+class LogPrefix(NamedTuple):
+    """The start of a log, which is known to have only valid frames."""
+
+    size: int
+    frame: Frame  # stands for all of them in `Segment.frames`
 
 
 _encode_body: Final = msgspec.msgpack.Encoder().encode
@@ -113,40 +121,43 @@ def parse_segment_header(data: bytes) -> SegmentHeader:
     return SegmentHeader(salt, first_sequence, archive_size)
 
 
-def parse_segment(data: LogData) -> Segment:
+def parse_segment(data: LogData, prefix: LogPrefix | None = None) -> Segment:
     """Return the frames of a log file, without a torn last frame."""
     header = parse_segment_header(data[:SECTOR_SIZE])
-    frames: list[Frame] = []
-    size = offset = last_offset = SECTOR_SIZE
-    while (offset := data.find(header.salt, offset)) >= 0:
-        parsed = _parse_frame(data, offset)
-        if parsed is None:
-            offset += 1
-            continue
+    frames = [] if prefix is None else [prefix.frame]
+    size = SECTOR_SIZE if prefix is None else prefix.size
+    last_offset = SECTOR_SIZE
+    expected_sequence = header.first_sequence if prefix is None else prefix.frame.sequence + 1
+    while parsed := _parse_frame(data, size, header.salt):
         frame, end = parsed
-        expected_sequence = header.first_sequence + len(frames)
-        if offset != size or frame.sequence != expected_sequence:
+        if frame.sequence != expected_sequence:
+            break
+        frames.append(frame)
+        last_offset, size = size, end
+        expected_sequence += 1
+    for offset in _find_sectors(data, size, header.salt[0]):
+        if parsed := _parse_frame(data, offset, header.salt):
             raise CorruptStoreError(
                 f"log frame {expected_sequence} at offset {size} is invalid,"
-                f" but frame {frame.sequence} follows it"
+                f" but frame {parsed[0].sequence} follows it"
             )
-        frames.append(frame)
-        last_offset = offset
-        size = offset = end
-    return Segment(header, frames, size, (last_offset, get_frame_header(data, last_offset)))
+    last_frame_header = last_offset, get_frame_header(data, last_offset)
+    return Segment(header, frames, size, last_frame_header, memoryview(data)[:size])
 
 
 def find_active_segment(
-    first_sectors: Sequence[bytes], read_log: Callable[[int], LogData]
+    first_sectors: Sequence[bytes],
+    read_log: Callable[[int], LogData],
+    parse_log: Callable[[LogData], Segment] = parse_segment,
 ) -> tuple[int, Segment]:
     """Return the index and content of the current one of two log files."""
     first_sequences = [parse_segment_header(data).first_sequence for data in first_sectors]
     index = first_sequences.index(max(first_sequences))
-    segment = parse_segment(read_log(index))
+    segment = parse_log(read_log(index))
     if segment.frames:
         return index, segment
     # The first write to the newer file was torn.
-    segment = parse_segment(read_log(1 - index))
+    segment = parse_log(read_log(1 - index))
     if not segment.frames or segment.frames[-1].sequence + 1 < first_sequences[index]:
         raise CorruptStoreError(f"the snapshot in log frame {first_sequences[index]} is invalid")
     return 1 - index, segment
@@ -159,12 +170,21 @@ def apply_records(records: list[bytes], frame: Frame) -> None:
     records += frame.records
 
 
-def _parse_frame(data: LogData, offset: int) -> tuple[Frame, int] | None:
+def _find_sectors(data: LogData, start: int, first_byte: int) -> Iterator[int]:
+    """Yield the offset of each sector from offset `start` on that begins with `first_byte`."""
+    first_bytes, index = data[start::SECTOR_SIZE], -1
+    while (index := first_bytes.find(first_byte, index + 1)) >= 0:
+        yield start + index * SECTOR_SIZE
+
+
+def _parse_frame(data: LogData, offset: int, salt: bytes) -> tuple[Frame, int] | None:
     """Return the frame at `offset` and the offset of the next, or None if it is invalid."""
     start = offset + _FRAME_HEADER.size
-    if offset % SECTOR_SIZE or start > len(data):
+    if start > len(data):
         return None
-    _, size, checksum = _FRAME_HEADER.unpack_from(data, offset)
+    frame_salt, size, checksum = _FRAME_HEADER.unpack_from(data, offset)
+    if frame_salt != salt:
+        return None
     end = start + size
     body = memoryview(data)[start:end]
     if end > len(data) or xxh3_64_digest(body) != checksum:

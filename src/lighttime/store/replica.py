@@ -30,6 +30,7 @@ from lighttime.store.log_format import (
     Segment,
     SegmentHeader,
 )
+from lighttime.store.log_summary import SummaryWriter
 from lighttime.store.pieces import (
     MAX_PIECE_SIZE,
     PieceTable,
@@ -84,6 +85,8 @@ class Replica:
             self._apply_frame(frame)
             log_format.apply_records(self._opened_records, frame)
         self._size_since_snapshot = segment.size - self._snapshot_size
+        # Only the replicas of a paced run have incarnations, and readers of their histories.
+        self._summary = SummaryWriter(files_directory, segment) if self.incarnations else None
         self._log = ReservedFile(files_directory / LOG_NAMES[index])
         self._spare_log = ReservedFile(files_directory / LOG_NAMES[1 - index])
         self._archive = ReservedFile(files_directory / ARCHIVE_NAME)
@@ -119,6 +122,8 @@ class Replica:
             before_sync(frame)
         sync_file(self._log.fd)
         self._apply_frame(frame)
+        if self._summary is not None:
+            self._summary.record_history(self.get_history())
 
     def append_frames(self, frames: list[Frame]) -> None:
         """Like `append_frame`, with one sync per segment."""
@@ -144,6 +149,8 @@ class Replica:
             self._frame_header = self._log_size, log_format.get_frame_header(data, 0)
             self._log_size += len(data)
             self._size_since_snapshot += len(data)
+            if self._summary is not None:
+                self._summary.add_frame(data)
         self.replenish_reserve()
 
     def verify_files(self) -> None:
@@ -225,6 +232,8 @@ class Replica:
     def close(self) -> None:
         for fd in (self._log.fd, self._spare_log.fd, self._archive.fd, self.payload_fd):
             os.close(fd)
+        if self._summary is not None:
+            self._summary.close()
 
     def _start_segment(self, snapshot: Frame) -> bool:
         """Archive the ledger rows and write `snapshot` to the spare log, if there is space."""
@@ -245,6 +254,9 @@ class Replica:
         self._log.write_tail(0, data)
         self._header = header
         self._log_size = len(data)
+        if self._summary is not None:
+            self._summary.start_segment()
+            self._summary.add_frame(data)
         self._archive_tail = archive_tail
         offset = log_format.SECTOR_SIZE
         self._frame_header = offset, log_format.get_frame_header(data, offset)

@@ -5,7 +5,7 @@ import struct
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
@@ -137,6 +137,24 @@ class RestoreGuard:
     def close(self) -> None:
         while self._fds:
             os.close(self._fds.popitem()[1])
+
+
+def get_version_name(node: int, *, is_mirror: bool) -> str:
+    return f"{'mirror' if is_mirror else 'store'}-{node}.version"
+
+
+class GuardPaths(NamedTuple):
+    """Where the guards of one host's replicas keep their files."""
+
+    version_directory: Path
+    retained_directory: Path
+    marker_path: Path
+
+    def create_guard(self, node: int, *, is_mirror: bool) -> RestoreGuard:
+        name = get_version_name(node, is_mirror=is_mirror)
+        return RestoreGuard(
+            self.version_directory / name, self.retained_directory / name, self.marker_path, node
+        )
 
 
 def read_exempt_nodes(marker_path: Path) -> set[int] | None:

@@ -170,6 +170,19 @@ def _describe_stall_causes(
     return stall_causes
 
 
+def _describe_recovering_hosts(layout: Layout, statuses: list[HostStatus]) -> list[str]:
+    descriptions = []
+    for index, status in enumerate(statuses):
+        if status.is_confirming:
+            activity = "confirming its epoch and comparing its disk with the other hosts"
+        elif any(node.phase < PHASE_RUNNING for node in status.nodes):
+            activity = "starting its nodes"
+        else:
+            continue
+        descriptions.append(f"host {layout.get_host_name(index)}, which is {activity}")
+    return descriptions
+
+
 def _describe_mirror_errors(layout: Layout, statuses: list[HostStatus]) -> list[str]:
     kind = "witness" if list_recording_witnesses(layout) else "mirror"
     return [
@@ -278,6 +291,8 @@ def build_run_status(
             state = "running" if phase == PHASE_RUNNING and has_mirrors else "starting"
             if state == "running" and pace and pace.is_paused:
                 state = "paused"
+            if state == "starting" and is_inspected and manifest.has_started and layout.hosts:
+                stall_causes = _describe_recovering_hosts(layout, statuses)
     # Only a launcher keeps the snapshot current. A node with no known progress is skipped.
     known_times = [
         node.plan_time

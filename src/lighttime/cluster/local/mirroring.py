@@ -14,30 +14,27 @@ from lighttime.cluster.local.host_state import (
     get_runtime_root,
 )
 from lighttime.emulator.mirror.status import MirrorStatus
-from lighttime.store.restore_guard import RestoreGuard
+from lighttime.store.restore_guard import GuardPaths, RestoreGuard, get_version_name
 
 _STATUS_DIRECTORY_NAME: Final = "mirror-status"
 
 
-def _get_version_name(node: int, *, is_mirror: bool) -> str:
-    return f"{'mirror' if is_mirror else 'store'}-{node}.version"
+def get_guard_paths(state: HostState) -> GuardPaths:
+    return GuardPaths(state.runtime_directory, state.version_directory, state.old_disk_path)
 
 
 def create_guard(state: HostState, node: int, *, is_mirror: bool) -> RestoreGuard:
     state.has_version_directory()  # raises if it is another user's
-    name = _get_version_name(node, is_mirror=is_mirror)
-    return RestoreGuard(
-        state.runtime_directory / name, state.version_directory / name, state.old_disk_path, node
-    )
+    return get_guard_paths(state).create_guard(node, is_mirror=is_mirror)
 
 
 def demote_version(state: HostState, node: int) -> None:
     """Give the retained version of the store of `node` to the mirror that it has become."""
     if state.has_version_directory():
-        mirror_path = state.version_directory / _get_version_name(node, is_mirror=True)
+        mirror_path = state.version_directory / get_version_name(node, is_mirror=True)
         mirror_path.unlink(missing_ok=True)
         with contextlib.suppress(FileNotFoundError):
-            (state.version_directory / _get_version_name(node, is_mirror=False)).rename(mirror_path)
+            (state.version_directory / get_version_name(node, is_mirror=False)).rename(mirror_path)
 
 
 def transfer_versions(previous: HostState, state: HostState) -> None:

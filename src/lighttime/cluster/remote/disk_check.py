@@ -20,13 +20,15 @@ def check_disk(
     if not (record.has_started and layout.mirror_hosts):
         return
     host_nodes: dict[str, list[int]] = {}
-    for node, replicas in read_commit_extents(state, layout.epoch).replicas.items():
+    own = read_commit_extents(state, layout.epoch)
+    for node, replicas in own.replicas.items():
         names = {member.host for replica in replicas for member in replica.history.members}
         for name in names or map(layout.get_host_name, layout.get_replica_hosts(node)):
             host_nodes.setdefault(name, []).append(node)
     host_nodes.pop(layout.get_host_name(assignment.host), None)
-    peers = voters.read_commit_extents(host_nodes, layout.epoch)
-    if has_old_disk(read_commit_extents(state, layout.epoch), peers.values()):
+    peers = voters.read_commit_extents(host_nodes, layout.epoch).values()
+    # Running nodes may have advanced since `own`, which can only disprove a rollback.
+    if has_old_disk(own, peers) and has_old_disk(read_commit_extents(state, layout.epoch), peers):
         mark_old_disk(state.old_disk_path)
 
 

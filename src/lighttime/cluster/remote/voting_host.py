@@ -128,6 +128,7 @@ class VotingHost(LocalHost):
     def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
         status = super().get_status(inspect_processes=inspect_processes)
         status.missing_voters = self.missing_voters if status.is_active else []
+        status.is_confirming = status.is_active and self._confirmed_record is None
         status.is_standby = not status.is_active and self.standby_path.exists()
         return status
 

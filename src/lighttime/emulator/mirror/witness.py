@@ -16,15 +16,12 @@ from lighttime.emulator.mirror.sessions import MirrorAddress, SessionClient, che
 from lighttime.store import file_io
 from lighttime.store.history import History, advance_witness
 from lighttime.store.interface import FrameId
+from lighttime.store.layout import get_witness_path
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.recovery import RecoveryState
 from lighttime.store.replica import VERIFY_INTERVAL_SECONDS
 from lighttime.store.watermark import Watermark, read_watermark
 from lighttime.transport.blocking import BlockingConnection
-
-
-def get_witness_path(mirror_directory: Path, node: int, first_epoch: int = 0) -> Path:
-    return mirror_directory / f"{node}-{first_epoch}.witness"
 
 
 class _WitnessFile:
