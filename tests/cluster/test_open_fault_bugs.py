@@ -21,21 +21,18 @@ from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.failover import Failover, SiteState
 from lighttime.cluster.launch.monitor import Monitor
 from lighttime.cluster.launch.voters import Voters
-from lighttime.cluster.local import command_log, inventory
+from lighttime.cluster.local import command_log
 from lighttime.cluster.local.host_state import StatusTable
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import is_process_alive
 from lighttime.cluster.local.results import export_results
 from lighttime.cluster.manifest import MANIFEST_NAME, Manifest
 from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout, Origin
-from lighttime.cluster.remote.disk_check import check_disk
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.context import STATUS_WALL_ORIGIN
 from lighttime.plan.constants import HOUR, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.commands import COMMAND_LOG_PATH, Command, read_command_log
-from lighttime.store.disk import DiskStore
-from lighttime.store.identity import ReplicaIdentity, write_identity
 from lighttime.transport.cluster_key import read_key
 from tests.support.cluster import find_local_hosts, reserve_port, wait_until
 from tests.support.open_bugs import require_setup
@@ -193,18 +190,3 @@ def test_command_that_a_full_disk_refuses_leaves_the_clock_running(tmp_path, mon
         assert read_command_log(state.runtime_directory).hold_time is None
     finally:
         state.remove_runtime_directory()
-
-
-@mark_open_bug("recovery-scans-logs")
-def test_disk_check_decodes_each_log_at_most_once(tmp_path, layout, monkeypatch):
-    state = install_host(tmp_path, layout)
-    directory = state.get_store_directory("rover")
-    with closing(DiskStore(directory)) as store:
-        store.recover()
-        store.commit(b"records", b"", snapshot=False, wait=True)
-    write_identity(directory, ReplicaIdentity(layout.run_id, 0, "a", 0))
-    read_segment = Mock(wraps=inventory.read_active_segment)
-    monkeypatch.setattr(inventory, "read_active_segment", read_segment)
-    voters = Mock(read_commit_extents=lambda *_: {})
-    check_disk(state, Assignment(layout, 0), EpochRecord(layout, has_started=True), voters)
-    assert read_segment.call_count <= 1

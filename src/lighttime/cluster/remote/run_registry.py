@@ -369,6 +369,7 @@ class RunRegistry:
                 self._leave_epoch(host, assignment)
                 return
             if voters.confirm_epoch(survey):
+                host.missing_voters = []  # `status` must not ask for `resume` during the check
                 check_disk(host.state, assignment, survey.record, voters)
                 missing_voters = []
             elif survey.has_majority():
