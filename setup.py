@@ -49,6 +49,7 @@ COMPILED_PATTERNS = [
             "deferred_commits",
             "flow_submissions",
             "frame",
+            "frame_history",
             "generated_payloads",
             "horizon",
             "in_process",

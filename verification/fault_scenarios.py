@@ -51,6 +51,7 @@ class FaultCase:
     deaths: list[tuple[float, int]]  # unscripted, as (time, node index)
     parameters: dict  # the arguments of `make_scenario`
     has_clients: bool = False
+    repeats_frames: bool = False  # as in a paced run
     one_way_nodes: tuple[int, ...] = ()  # no custody signal can release their last bundles
 
 

@@ -20,6 +20,7 @@ import numpy as np
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.analysis.summary import Summary
 from lighttime.emulator.in_process import Simulation
+from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger import schema
 from lighttime.plan.constants import HOUR, SECOND
 from lighttime.plan.errors import InputError
@@ -55,6 +56,15 @@ class SeedResult:
     counts: Counter = field(default_factory=Counter)
 
 
+def acknowledge_frames(simulation: Simulation, node: EmulatedNode) -> None:
+    """Let the senders delete the frames that `node`, whose commits are durable, has processed."""
+    link_source = node.timeline.run_config.plan.link_source
+    for link, cursor in node.frame_history.take_written_cursors().items():
+        sender = simulation.nodes[link_source[link]]
+        is_open = partial(sender.is_export_open, node.index)
+        sender.frame_history.discard_processed(node.index, {link: cursor}, is_open)
+
+
 def simulate_case(
     case: FaultCase, run_config: RunConfig, *, splits_batches: bool = False
 ) -> Simulation:
@@ -63,6 +73,8 @@ def simulate_case(
     simulation = Simulation(
         run_config, [MemoryStore(LOG_SEGMENT_SIZE) for _ in run_config.plan.nodes]
     )
+    for node in simulation.nodes if case.repeats_frames else ():
+        node.start_frame_history(0)
     steps = [(random.uniform(0, FAULT_PHASE_END), -1) for _ in range(BACKGROUND_WRITE_COUNT)]
     steps = [(to_nanoseconds(seconds), killed_node) for seconds, killed_node in steps + case.deaths]
     steps += [(end, -1) for end in range(run_config.plan.end, 0, -HOUR)]
@@ -78,6 +90,8 @@ def simulate_case(
                     drive_clients(simulation, node, random)
                 wait = node.committer.needs_sync and node.index != killed_node
                 node.committer.write_commit(node.now, wait)
+                if wait and case.repeats_frames:
+                    acknowledge_frames(simulation, node)
         if killed_node >= 0:
             simulation.stores[killed_node].simulate_power_loss(random)
             simulation.restart_node(killed_node)
@@ -125,6 +139,16 @@ def find_safety_failures(simulation: Simulation, summary: Summary) -> Iterator[s
             yield f"accounting error in {name}: node {node.index}"
 
 
+def find_repeated_receptions(case: FaultCase, simulation: Simulation) -> Iterator[str]:
+    # Two incarnations can start equal bursts at the time of a death.
+    death_times = [to_nanoseconds(seconds) for seconds, _ in case.deaths]
+    for node, rows in enumerate(map(read_rows, simulation.stores)):
+        is_checked = (rows[:, 1] == schema.RECEIVE) & ~np.isin(rows[:, 3], death_times)
+        frames = rows[is_checked, 2:6]  # the link, burst and segments
+        if len(np.unique(frames, axis=0)) < len(frames):
+            yield f"frame received twice: node {node}"
+
+
 def find_liveness_failures(
     case: FaultCase, plan: Plan, simulation: Simulation, summary: Summary
 ) -> Iterator[str]:
@@ -164,6 +188,7 @@ def check_case(case: FaultCase, is_verbose: bool, checks_progress: bool = False)
         print_ledgers(simulation)
     summary = audit_ledgers(run_config, [store.get_ledger_rows() for store in simulation.stores])
     result = SeedResult(list(find_safety_failures(simulation, summary)))
+    result.failures += find_repeated_receptions(case, simulation)
     result.counts.update(
         {
             "events": simulation.event_count,
@@ -197,6 +222,7 @@ def check_seed(
     is_distant: bool = False,
     has_deadlines: bool = False,
     has_link_models: bool = False,
+    repeats_frames: bool = False,
     is_verbose: bool = False,
 ) -> SeedResult:
     """Run the scenario of `seed`. An exception or a timeout is returned as a failure."""
@@ -208,6 +234,7 @@ def check_seed(
         case = generate_listed_case(seed) if is_listed else generate_case(seed)
     case = add_link_models(case) if has_link_models else case
     case = replace(add_deadlines(case) if has_deadlines else case, has_clients=has_clients)
+    case = replace(case, repeats_frames=repeats_frames)
     min_backlog_count = 1 if has_clients else backlog_table.MIN_BACKLOG_COUNT
     if is_verbose:
         policies = case.scenario.plan.policies
@@ -241,6 +268,9 @@ def main() -> int:
     parser.add_argument(
         "--link-models", action="store_true", help="add linear delays, antennas and drawn outages"
     )
+    parser.add_argument(
+        "--repeats", action="store_true", help="repeat the frames in flight after each death"
+    )
     options = parser.parse_args()
     run_seed = partial(
         check_seed,
@@ -250,6 +280,7 @@ def main() -> int:
         is_distant=options.distant,
         has_deadlines=options.deadlines,
         has_link_models=options.link_models,
+        repeats_frames=options.repeats,
     )
     if options.seed is not None:
         result = run_seed(options.seed, is_verbose=True)

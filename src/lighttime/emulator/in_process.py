@@ -1,5 +1,6 @@
 """The in-process driver: many nodes in one process, with stores in memory."""
 
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -189,12 +190,29 @@ class Simulation(LocalDriver):
     def restart_node(self, index: int) -> None:
         """Recover a node from its store after an unscripted death at the current time."""
         assert self._syncs_frames, "restart_node needs the `stores` argument"
+        has_history = self.nodes[index].frame_history is not None
         node = self.nodes[index] = EmulatedNode(self._run_config, index, self.stores[index])
+        if has_history:
+            self._repeat_frames(node)
         if not node.context.incarnation:  # no RESTART record will show this death
             node.record_failure(-1, FAILED_PROCESS)
         for peer in self._run_config.plan.get_neighbors(index):
             node.set_earliest_send_time(peer, self.now)
         self.schedule_node(index, node.get_next_time())
+
+    def _repeat_frames(self, node: EmulatedNode) -> None:
+        """Do what `FrameRepeater` does between the processes of a paced run."""
+        node.start_frame_history(0)
+        assert node.frame_history is not None
+        for peer, links in self._run_config.plan.group_links_by_neighbor(node.index)[1].items():
+            history = self.nodes[peer].frame_history
+            assert history is not None
+            is_open = partial(self.nodes[peer].is_export_open, node.index)
+            cursors = node.frame_history.get_cursors(links)
+            for sent in history.list_repeats(node.index, cursors, is_open):
+                if (loaded := history.load_frame(sent)) is not None:
+                    self._frame_count += 1
+                    node.receive_repeated_frame(peer, loaded[0], loaded[1], self._frame_count)
 
     def _send_frame(self, sender: int, peer: int, frame: Frame, data: memoryview | None) -> None:
         self._frame_count += 1

@@ -9,6 +9,7 @@ from mypy_extensions import mypyc_attr
 from lighttime.emulator.channel import Channel, ChannelOutput
 from lighttime.emulator.committer import UNWRITTEN_PAYLOADS, Committer
 from lighttime.emulator.frame import Frame
+from lighttime.emulator.frame_history import FrameHistory
 from lighttime.emulator.overtaking import OvertakingTracker
 from lighttime.emulator.payloads import Payloads
 from lighttime.emulator.traffic import Traffic
@@ -16,7 +17,7 @@ from lighttime.ledger.schema import ALL_KINDS, FAILED_STORE
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.migrations.commits import migrate_commits
 from lighttime.migrations.routing_tables import migrate_routing_tables
-from lighttime.plan.constants import NEVER
+from lighttime.plan.constants import HOUR, NEVER
 from lighttime.plan.model import IntArray
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.context import Context
@@ -34,6 +35,8 @@ from lighttime.scenario.timeline import Timeline, count_past_items
 from lighttime.store.interface import PayloadRange, Recovery, Store
 
 SEQUENCE_BITS: Final = 40
+# A repeated frame may precede the restart by this plan time. It is below LTP's `BUFFER_TIMEOUT`.
+MAX_REPEAT_AGE: Final = 12 * HOUR
 # A successor that has decoded more store commits writes a snapshot, which bounds the next recovery.
 _MAX_REPLAYED_COMMIT_COUNT: Final = 32
 # A frame that waits to be sent: (peer, frame, real payload bytes).
@@ -47,6 +50,7 @@ class InboundFrame(Timer):
         self.peer = peer
         self.link = link
         self.frame = frame
+        self.is_recorded = False  # an earlier incarnation has its RECEIVE record
 
 
 class EmulatedNode(ChannelOutput):
@@ -83,6 +87,7 @@ class EmulatedNode(ChannelOutput):
         self.has_run = not state.is_new  # events up to `now` may have been processed
         self.lag = 0  # paced runs: wall nanoseconds by which the current event is late
         self.burst_observer: Callable[[int, Burst], None] | None = None
+        self.frame_history: FrameHistory | None = None  # only in a paced run
         self.timeline = Timeline(run_config)
         self._speed: float = run_config.speed or 0.0
         self.pace: Pace | None = None  # set once the clock runs
@@ -161,7 +166,14 @@ class EmulatedNode(ChannelOutput):
         successor.splits_batches = self.splits_batches
         successor.payloads.inherit_spools(self.payloads)
         successor._earliest_send_times = self._earliest_send_times
+        if self.frame_history is not None:
+            successor.start_frame_history(self.frame_history.start_time)
         return successor
+
+    def start_frame_history(self, start_time: int) -> None:
+        """Store what a restarted node needs to get the frames after `start_time` again."""
+        if self.frame_history is None:  # a checkpoint has it
+            self.frame_history = FrameHistory(self._journal, self.payloads, start_time)
 
     def select_records(self, kind_mask: int) -> None:
         """Omit the ledger records that `kind_mask` lacks, and the store records that are not read.
@@ -198,6 +210,32 @@ class EmulatedNode(ChannelOutput):
             self.payloads.spool_frame(peer, frame.batch.session, frame.pieces, data)
         inbox = self._passive_inbox if is_passive(frame.batch) and not self._speed else self._inbox
         inbox.insert_timer(InboundFrame(peer, link, frame), time, link << SEQUENCE_BITS | sequence)
+
+    def receive_repeated_frame(
+        self, peer: int, frame: Frame, data: memoryview | None, sequence: int
+    ) -> None:
+        """Take a result of the sender's `FrameHistory.list_repeats`, after a restart.
+
+        A frame whose effects the store lacks may be overdue, and is then processed at once. Of a
+        processed one, only the data is used again, which rebuilds its import session.
+        """
+        assert self.frame_history is not None
+        if frame.time < self.now - MAX_REPEAT_AGE:
+            return
+        inbound = InboundFrame(peer, frame.link, frame)
+        if self.frame_history.is_processed(frame):
+            inbound.is_recorded = True
+            frame.batch.tail = None
+        if frame.pieces is not None:
+            self.payloads.spool_frame(peer, frame.batch.session, frame.pieces, data)
+        order = frame.link << SEQUENCE_BITS | sequence
+        self._inbox.insert_timer(inbound, max(frame.time, self.now), order)
+
+    def is_export_open(self, peer: int, session: int) -> bool:
+        neighbor = self.agent.neighbors.get(peer)
+        if neighbor is None:
+            return False
+        return neighbor.span.exports.sessions.find_session(session) is not None
 
     def set_earliest_send_time(self, peer: int, time: int) -> None:
         """Start no transmission to `peer` before `time`."""
@@ -272,6 +310,8 @@ class EmulatedNode(ChannelOutput):
         if self.lag:
             frame.sender_lag = self.lag
         data = self.payloads.load_frame(peer, frame)
+        if self.frame_history is not None and not isinstance(data, list):
+            self.frame_history.record_emission(peer, frame, data)
         self.outbox.append((peer, frame, data))
 
     def record_burst(self, link: int, burst: Burst) -> None:
@@ -475,17 +515,20 @@ class EmulatedNode(ChannelOutput):
                 wall_delay += self.lag - frame.sender_lag
             elif self._speed:
                 wall_delay = int((arrival - end) / self._speed)
-            self._ledger.record_reception(
-                self.now,
-                link,
-                frame.burst_start,
-                frame.first_start,
-                end,
-                arrival,
-                frame.size,
-                redundant_size,
-                wall_delay,
-            )
+            if not inbound.is_recorded:
+                self._ledger.record_reception(
+                    self.now,
+                    link,
+                    frame.burst_start,
+                    frame.first_start,
+                    end,
+                    arrival,
+                    frame.size,
+                    redundant_size,
+                    wall_delay,
+                )
+        if self.frame_history is not None:
+            self.frame_history.record_reception(frame)
         if frame.pieces is not None:
             self.payloads.finish_frame(peer, frame.batch.session)
         return frame.batch

@@ -22,6 +22,7 @@ from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.pacing import Pacer
 from lighttime.emulator.sync.frame_message import OutboundMessage
+from lighttime.emulator.sync.frame_repeats import FrameRepeater
 from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS, Synchronizer
 from lighttime.emulator.sync.table import PROMISED_ROUND_COUNT, STARTED_ROUND_COUNT
 from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
@@ -51,6 +52,7 @@ class NodeLoop:
         self._pacer.load_log(self._commands.log)
         self._changes = NodeChangeFollower(context, sync)
         self._changes.read_commands(self._commands.log.commands)
+        self._repeater = FrameRepeater(sync)
         self._earliest_send_time = 0
         self._held_messages: deque[tuple[int, OutboundMessage]] = deque()  # with their tickets
         self._held_size = 0
@@ -156,6 +158,21 @@ class NodeLoop:
         self._changes.load_due_changes(self._pacer)
         if clock.safe_time > safe_time:
             self._refresh_time = self._pacer.admission_time
+        inbox = self._sync.inbox
+        if inbox.control_messages:
+            self._repeater.handle_records()
+        if inbox.awaits_repeats and self._pacer.origin:
+            self._repeater.request_frames(self._pacer.admission_time)
+
+    def _get_input_time(self) -> int:
+        """Return the plan time before which the node has all its frames."""
+        sync = self._sync
+        safe_time = sync.clock.safe_time
+        return min(safe_time, self.node.now) if sync.inbox.awaits_repeats else safe_time
+
+    def _can_repeat_frames(self) -> bool:
+        is_blocked = self._sync.is_blocked() or self._held_size > MAX_HELD_BYTES
+        return not is_blocked and self._repeater.has_output()
 
     def _update_wall_time(self) -> None:
         self._pacer.origin = self._status.row[STATUS_WALL_ORIGIN]
@@ -167,7 +184,7 @@ class NodeLoop:
 
     def _find_client_time(self) -> int:
         self._update_wall_time()
-        limit = min(self._sync.clock.safe_time, self._sync.inbox.get_next_time()) - 1
+        limit = min(self._get_input_time(), self._sync.inbox.get_next_time()) - 1
         return max(self.node.now, min(self._pacer.wall_time, min(limit, self._plan_end)))
 
     def _handle_durability(self) -> None:
@@ -195,7 +212,7 @@ class NodeLoop:
         event_count = size = 0
         while event_count < MAX_STEP_EVENTS and size < MAX_STEP_BYTES and not node.has_crashed:
             time = sync.inbox.get_next_time()
-            if time > limit or (time >= sync.clock.safe_time and not node.is_restart_due()):
+            if time > limit or (time >= self._get_input_time() and not node.is_restart_due()):
                 break
             node.lag = self._pacer.measure_lag(time)
             node.committer.max_lag = max(node.committer.max_lag, node.lag)
@@ -214,6 +231,8 @@ class NodeLoop:
         node = self.node
         committer = node.committer
         messages = self._sync.take_messages()
+        if self._can_repeat_frames():
+            messages += self._repeater.take_messages()
         # Each start is committed at once, so that the next one is recorded as a restart.
         is_urgent = bool(messages or self._uncommitted_callbacks) or not committer.sync_ticket
         if (is_urgent and committer.needs_sync) or committer.is_write_due():
@@ -243,6 +262,8 @@ class NodeLoop:
         admission_time = self._pacer.admission_time
         event_time = node.now if node.has_crashed else sync.inbox.get_next_time()
         bound = max(min(event_time, max(node.now, admission_time)), self._earliest_send_time)
+        if sync.inbox.awaits_repeats:
+            bound = max(node.now, self._earliest_send_time)
         if self._held_messages:
             bound = min(bound, self._held_messages[0][1].emission_time)
         wake_time = max(safe_time, min(event_time, self._plan_end))
@@ -257,14 +278,16 @@ class NodeLoop:
         sync = self._sync
         pacer = self._pacer
         event_time = sync.inbox.get_next_time()
-        safe_time = sync.clock.safe_time
+        safe_time = self._get_input_time()
         if min(event_time, safe_time) > self._plan_end and pacer.wall_time >= self._plan_end:
             self._set_phase(PHASE_FINISHED)
         can_run = event_time < safe_time and self._held_size <= MAX_HELD_BYTES
         timeout = pacer.get_timeout(event_time if can_run and not sync.is_blocked() else NEVER)
         if pacer.is_paused and self._status.row[STATUS_PLAN_TIME] < pacer.wall_time:
             timeout = min(timeout, STATUS_PERIOD_SECONDS)
-        if self._uncommitted_callbacks:
+        if sync.inbox.awaits_repeats:
+            timeout = min(timeout, STATUS_PERIOD_SECONDS)
+        if self._uncommitted_callbacks or self._can_repeat_frames():
             timeout = 0.0
         sync.wait_for_input(int(min(IDLE_TIMEOUT_SECONDS, timeout) * SECOND))
 
@@ -274,11 +297,13 @@ class NodeLoop:
         self._update_status()
         self.node.lag = 0
         self._commit_paced_time()
+        if self.node.has_started and not self.node.has_crashed:
+            self._repeater.run_periodic_tasks()
 
     def _record_blocked_lag(self) -> None:
         """Measure and store the lag of a node that runs no event because it waits for a peer."""
         node = self.node
-        safe_time = self._sync.clock.safe_time
+        safe_time = self._get_input_time()
         if safe_time > self._plan_end or node.has_crashed:
             return
         lag = self._pacer.measure_blocked_lag(max(safe_time, node.now))
@@ -310,6 +335,7 @@ class NodeLoop:
         row = self._status.row
         row[STATUS_LAG] = self.node.lag
         row[STATUS_MAX_LAG] = max(row[STATUS_MAX_LAG], self.node.committer.max_lag)
-        self._status.write_status(min(self._plan_end, self._pacer.wall_time))
+        time = self.node.now if self._sync.inbox.awaits_repeats else self._pacer.wall_time
+        self._status.write_status(min(self._plan_end, time))
         if self._pacer.is_paused and row[STATUS_PLAN_TIME] >= self._pacer.wall_time:
             row[STATUS_PROGRESS_TIME] = monotonic_ns()  # a pause is no stall

@@ -163,9 +163,11 @@ def _create_synchronizer(context: NodeContext, checkpoints: NodeCheckpoints) -> 
         return checkpoints.restore_node(store, bool(recovery.records))
     node = EmulatedNode(load_start_config(context), context.node, store, recovery)
     context.table.start_times[context.node] = node.now
+    sync = Synchronizer(context, node, True)
     if node.has_run or context.has_left_fast_forward:  # the clock starts only once all have run
         node.record_failure(-1, FAILED_PROCESS)
-    return Synchronizer(context, node, True)
+        sync.inbox.awaits_repeats = node.now < run_config.plan.end  # else its senders may close
+    return sync
 
 
 def _run_incarnations(
@@ -258,6 +260,7 @@ def run_node(context: NodeContext) -> None:
     sync = _create_synchronizer(context, checkpoints)
     if context.run_config.speed is not None:
         _wake_on_signal(sync.loop)
+        sync.node.start_frame_history(context.run_config.fast_forward)
     capture_node(lambda: sync.node, context.run_config, context.capture_directory)
     status = StatusWriter(context, sync)
     # A fast-forward reports `PHASE_RUNNING` before the paced loop begins.

@@ -135,7 +135,7 @@ def _describe_transmissions(run: RecordedRun, bursts: list[Record]) -> str:
             return f"{text} into an unannounced outage, {start} to {end}"
     if any(is_burst_lost_in_restart(run, hop[1], burst) for burst in bursts):
         peer = run.get_name(hop[1])
-        return f"{text}; {peer} had an unscripted restart, which discards the data in flight to it"
+        return f"{text}; {peer} had an unscripted restart, which can discard data in flight to it"
     if bursts[0]["use"] in (schema.USE_FIRST, schema.USE_CUSTODY_RESEND):
         if is_block_refused(run, *hop, bursts[0]["session"]):
             return f"{text}; {run.get_name(hop[1])} had no storage for it"

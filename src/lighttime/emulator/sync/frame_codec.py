@@ -3,6 +3,8 @@
 A sequence starts with its length, and an optional part with a byte that is 1 if it is present.
 """
 
+from typing import Final
+
 from librt import vecs
 from librt.strings import BytesWriter, read_i32_le, read_i64_le, write_i32_le, write_i64_le
 from librt.vecs import vec
@@ -12,6 +14,9 @@ from lighttime.emulator.frame import Frame, PayloadPieces
 from lighttime.protocol.bp.block import Block, Entry, SignalBundle
 from lighttime.protocol.ltp.messages import REPORT, Batch, Segment
 from lighttime.protocol.range_vectors import NO_RANGES
+
+# Raise it when the encoding changes. A node then discards the frames in its `FrameHistory`.
+FRAME_FORMAT: Final = 1
 
 
 def write_frame(writer: BytesWriter, frame: Frame) -> None:

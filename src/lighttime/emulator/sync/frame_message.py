@@ -17,6 +17,9 @@ from lighttime.store.interface import MessagePart, PayloadRange
 
 # In a paced run, frames have no sequence numbers, because they cannot be recomputed.
 UNNUMBERED: Final = -1
+# The other values of `MessageHeader.sequence` in a paced run; see `frame_repeats`.
+REPEATED: Final = -2  # the frames are for a receiver that has restarted
+CONTROL_MESSAGE: Final = -3  # the payload is a record, and there are no frames
 # The active time of frames that cause no output. Their receiver reads them at its next grant.
 PASSIVE: Final = NEVER - 1
 HEADER_SIZE: Final = 32
@@ -60,8 +63,9 @@ class MessageHeader:
 class OutboundMessage:
     """Frames for `receiver` that were emitted from plan time `emission_time` on."""
 
-    def __init__(self, receiver: int, emission_time: int) -> None:
+    def __init__(self, receiver: int, emission_time: int, kind: int = UNNUMBERED) -> None:
         self.receiver = receiver
+        self.kind = kind  # its `sequence` in a paced run
         self.emission_time = emission_time
         self.earliest_time = NEVER
         self.active_time = PASSIVE

@@ -2,8 +2,14 @@
 
 from typing import Final
 
+from lighttime.emulator.frame import Frame
 from lighttime.emulator.node import SEQUENCE_BITS, EmulatedNode
-from lighttime.emulator.sync.frame_message import UNNUMBERED, MessageHeader
+from lighttime.emulator.sync.frame_message import (
+    CONTROL_MESSAGE,
+    REPEATED,
+    UNNUMBERED,
+    MessageHeader,
+)
 from lighttime.protocol.ranges import measure_ranges
 from lighttime.transport.connection import Connection
 
@@ -20,6 +26,14 @@ class Inbox:
         self._is_recovered = is_recovered
         self._is_paced = is_paced
         self._unnumbered_sequence = _FIRST_UNNUMBERED_SEQUENCE
+        self.control_messages: list[tuple[int, bytes]] = []  # with their senders
+        self.awaits_repeats = False  # the node may lack frames before its safe time
+        # Of the frames that have arrived meanwhile, each of which may also be repeated.
+        self._frame_keys: set[tuple[int, int, int, int]] = set()
+
+    def end_repeats(self) -> None:
+        self.awaits_repeats = False
+        self._frame_keys.clear()
 
     def get_next_time(self) -> int:
         """Return the time of the node's next event."""
@@ -33,7 +47,13 @@ class Inbox:
 
     def _take_message(self, header: MessageHeader, message: bytes | memoryview) -> None:
         sequence = header.sequence
-        if sequence == UNNUMBERED:
+        is_repeated = sequence == REPEATED
+        if sequence == CONTROL_MESSAGE:
+            self.control_messages.append((header.sender, bytes(message[header.descriptor_size :])))
+            return
+        if is_repeated and not self.awaits_repeats:
+            return
+        if is_repeated or sequence == UNNUMBERED:
             sequence = self._unnumbered_sequence
             self._unnumbered_sequence += header.frame_count
         elif self._is_recovered:
@@ -57,5 +77,16 @@ class Inbox:
                 if has_payloads or not size:
                     payload = memoryview(message)[offset : offset + size]
                     offset += size
-            self.node.receive_frame(header.sender, frame, payload, sequence)
+            if not self.awaits_repeats or self._add_frame_key(frame):
+                if is_repeated:
+                    self.node.receive_repeated_frame(header.sender, frame, payload, sequence)
+                else:
+                    self.node.receive_frame(header.sender, frame, payload, sequence)
             sequence += 1
+
+    def _add_frame_key(self, frame: Frame) -> bool:
+        """Return whether `frame` has arrived for the first time."""
+        key = frame.link, frame.time, frame.end, frame.batch.session
+        is_new = key not in self._frame_keys
+        self._frame_keys.add(key)
+        return is_new

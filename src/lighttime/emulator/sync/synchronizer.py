@@ -9,7 +9,7 @@ from lighttime.emulator.context import NodeContext
 from lighttime.emulator.message_loss import handle_message_loss
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.batch_receiver import BatchReceiver
-from lighttime.emulator.sync.frame_message import UNNUMBERED, OutboundMessage
+from lighttime.emulator.sync.frame_message import PASSIVE, UNNUMBERED, OutboundMessage
 from lighttime.emulator.sync.inbox import Inbox
 from lighttime.emulator.sync.node_clock import NodeClock
 from lighttime.emulator.sync.outbox import Outbox
@@ -100,8 +100,9 @@ class Synchronizer:
             self._send_message(message, message.encode_descriptor(self.node.index, sequence))
 
     def send_unnumbered_message(self, message: OutboundMessage) -> None:
-        message.active_time = message.earliest_time  # its delay in wall time is measured
-        self._send_message(message, message.encode_descriptor(self.node.index, UNNUMBERED))
+        # A frame's delay in wall time is measured. The receiver of repeated frames awaits them.
+        message.active_time = message.earliest_time if message.kind == UNNUMBERED else PASSIVE
+        self._send_message(message, message.encode_descriptor(self.node.index, message.kind))
 
     def is_blocked(self) -> bool:
         """Return whether a full socket holds back messages; no event should run then."""

@@ -25,6 +25,10 @@ class Journal:
         # The bytes of `writer` and the changed values up to the last commit point.
         self._committed_size = 0
         self.committed_values: Values = {}
+        # The changes of `set_cursor`: since the last commit point, up to it, and in store commits.
+        self._uncommitted_cursors: Values = {}
+        self._committed_cursors: Values = {}
+        self.written_cursors: Values = {}
         self.needs_commit = False
         # No output of this or a later event may leave the process before the commit is synced.
         self.needs_sync = False
@@ -40,6 +44,18 @@ class Journal:
             del self.values[name]
         self._uncommitted_values[name] = numbers
         self.uncommitted_count += 1
+
+    def set_committed_value(self, name: str, numbers: tuple[int, ...]) -> None:
+        """As `set_value`, but the next store commit has it, whatever the last commit point."""
+        if numbers:
+            self.values[name] = numbers
+        else:
+            del self.values[name]
+        self.committed_values[name] = numbers
+
+    def set_cursor(self, name: str, numbers: tuple[int, ...]) -> None:
+        """Store a value in the commit that has the ledger rows so far. It is no record."""
+        self._uncommitted_cursors[name] = numbers
 
     def get_counter(self, name: str) -> int:
         return self.values.get(name, (0,))[0]
@@ -98,6 +114,7 @@ class Journal:
         if self._uncommitted_values:
             self.committed_values.update(self._uncommitted_values)
             self._uncommitted_values.clear()
+        self._commit_cursors()
         self.uncommitted_count = 0
         self.needs_commit = False
         self.needs_sync = False
@@ -112,9 +129,20 @@ class Journal:
 
     def take_commit(self, time: int, max_lag: int, confirmed_time: int) -> bytes:
         """Remove and encode the changes up to the last commit point."""
+        if not self.uncommitted_count:
+            self._commit_cursors()
+        if self._committed_cursors:
+            for values in (self.values, self.committed_values, self.written_cursors):
+                values.update(self._committed_cursors)
+            self._committed_cursors.clear()
         commit = self.writer.take_commit(
             self._committed_size, self.committed_values, time, max_lag, confirmed_time
         )
         self._committed_size = 0
         self.committed_values = {}
         return commit
+
+    def _commit_cursors(self) -> None:
+        if self._uncommitted_cursors:
+            self._committed_cursors.update(self._uncommitted_cursors)
+            self._uncommitted_cursors.clear()
