@@ -1,0 +1,107 @@
+"""What a paced node stores about its frames, and repeats to a restarted receiver."""
+
+from random import Random
+
+import pytest
+from xxhash import xxh3_64_hexdigest
+
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.emulator.in_process import Simulation
+from lighttime.emulator.sync.frame_codec import FRAME_FORMAT
+from lighttime.emulator.sync.frame_message import HEADER_SIZE, OutboundMessage
+from lighttime.plan.constants import SECOND
+from lighttime.store.memory import MemoryStore
+from tests.emulator.test_frame_codec import make_frames
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
+from verification.fault_simulation import acknowledge_frames, check_seed
+
+BUNDLE_COUNT = 100
+SENDER, RECEIVER = 0, 1
+
+
+def start_simulation():
+    """One pass with blocks of many seconds, which has ended before the first bit arrives."""
+    contacts = make_bidirectional_contacts("a", "b", 0, 100, 1e6, 600)
+    flow = make_flow("a", "b", size=100_000, count=BUNDLE_COUNT, interval=0.1)
+    run_config = make_run_config(contacts, [flow], end=2000)
+    simulation = Simulation(run_config, [MemoryStore(), MemoryStore()])
+    for node in simulation.nodes:
+        node.start_frame_history(0)
+    return simulation
+
+
+def commit_nodes(simulation, time_s):
+    simulation.run_until(time_s * SECOND)
+    for node in simulation.nodes:
+        node.committer.write_commit(node.now, True)
+        acknowledge_frames(simulation, node)
+
+
+def kill_node(simulation, node):
+    simulation.stores[node].simulate_power_loss(Random(0))
+    simulation.restart_node(node)
+
+
+def count_delivered(simulation):
+    run_config = simulation.nodes[0].timeline.run_config
+    simulation.run_until(run_config.plan.end)
+    summary = audit_ledgers(run_config, simulation.close())
+    assert not summary.violations
+    return summary.bundles.delivered
+
+
+@pytest.mark.parametrize("nodes", [[RECEIVER], [SENDER, RECEIVER], [RECEIVER, RECEIVER]])
+@pytest.mark.parametrize("time_s", [300, 610, 625, 655])
+def test_restart_loses_no_bundle_even_inside_a_block(nodes, time_s):
+    simulation = start_simulation()
+    commit_nodes(simulation, time_s)
+    simulation.run_until((time_s + 12) * SECOND)
+    for node in nodes:
+        kill_node(simulation, node)
+    assert count_delivered(simulation) == BUNDLE_COUNT
+
+
+def test_acknowledged_frames_leave_the_store():
+    simulation = start_simulation()
+    commit_nodes(simulation, 300)
+    word_count = simulation.nodes[SENDER].frame_history.word_count
+    commit_nodes(simulation, 305)
+    kill_node(simulation, SENDER)
+    assert simulation.nodes[SENDER].frame_history.word_count == word_count > 0
+    for time_s in (1000, 1001):
+        commit_nodes(simulation, time_s)
+    kill_node(simulation, SENDER)
+    assert simulation.nodes[SENDER].frame_history.word_count == 0
+
+
+def test_full_history_costs_only_the_later_frames():
+    simulation = start_simulation()
+    simulation.nodes[SENDER].frame_history.max_word_count = 200
+    commit_nodes(simulation, 300)
+    kill_node(simulation, RECEIVER)
+    assert 0 < count_delivered(simulation) < BUNDLE_COUNT
+
+
+def test_frames_of_another_format_are_discarded():
+    simulation = start_simulation()
+    commit_nodes(simulation, 300)
+    sender = simulation.nodes[SENDER]
+    journal = sender.agent.journal
+    for name in [name for name in journal.values if name.startswith("sent/")]:
+        journal.set_committed_value(name, (FRAME_FORMAT + 1,))
+    sender.committer.write_commit(sender.now, True)
+    kill_node(simulation, SENDER)
+    assert not any(name.startswith("sent/") for name in simulation.nodes[0].agent.journal.values)
+
+
+def test_frame_format_identifies_the_encoding():
+    message = OutboundMessage(0, 0)
+    for frame in make_frames():
+        message.add_frame(frame, None)
+    digest = xxh3_64_hexdigest(message.encode_descriptor(1, 0)[HEADER_SIZE:])
+    assert (FRAME_FORMAT, digest) == (1, "62f7c5bfe16bd1e7")
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_faults_with_repeated_frames_pass_the_audit(seed):
+    assert not check_seed(seed, repeats_frames=True).failures
