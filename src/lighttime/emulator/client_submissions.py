@@ -308,7 +308,7 @@ class ClientSubmissions:
     def _run_deferred_expiries(self) -> None:
         """The node closes before their admission times, and sends no further frame."""
         for _, agent, holding in self._deferred_expiries:
-            if agent is self._node_loop.node.agent and holding.ranges:
+            if agent is self._node_loop.node.agent and holding.has_ranges():
                 agent.expiry.expire_bundles(holding)
 
     def _build_fragments(self, offer: Offer, created: int) -> list[Header]:

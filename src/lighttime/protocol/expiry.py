@@ -64,8 +64,8 @@ class Expiry:
             group.append(bundle_range)
         if group:
             reports.append(self._replace_with_report(group, RELEASED_EXPIRED))
-        if holding.ranges and not is_handed_over:
-            self._custodian.schedule_expiry(holding.ranges[0])
+        if holding.has_ranges() and not is_handed_over:
+            self._custodian.schedule_expiry(holding.get_range(0))
         for report in reports:
             self.forwarder.dispatch_range(report, QUEUED_NEW)
 

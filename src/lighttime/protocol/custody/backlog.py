@@ -118,7 +118,8 @@ class BacklogSlice(Holding):
         custodian.budget.add_usage(self.storage_class, -self.stored_size)
         custodian.update_headroom(self.stream, self._max_charge, -1)
         expanded: list[BundleRange] = []
-        placeholders, self.ranges = self.ranges, []
+        placeholders = self.ranges.copy()
+        self.ranges.clear()
         for placeholder in placeholders:
             for index in range(placeholder.first, placeholder.first + placeholder.count):
                 bundle_range = custodian.restore_range(holds[index])

@@ -134,14 +134,14 @@ class Custodian:
         bundle_range.encoded_size = bundle_range.holding.encoded_size
         self._add_range(bundle_range)
         self._record_hold(bundle_range)
-        if not old.ranges:
+        if not old.has_ranges():
             old.cancel()
             self.discard_if_empty(old)
 
     def discard_if_empty(self, holding: Holding) -> None:
         if holding.interval and len(self.holdings) <= MAX_CACHED_HOLDING_COUNT:
             return  # only the header of a periodic flow is used again
-        if not holding.ranges and holding.is_registered:
+        if not holding.has_ranges() and holding.is_registered:
             holding.is_registered = False
             del self.holdings[holding.packed_header]
 
@@ -216,7 +216,7 @@ class Custodian:
         holding.record_release(
             bundle_range.first, bundle_range.count, peer, depth, custody_id, reason
         )
-        if not holding.ranges:
+        if not holding.has_ranges():
             holding.cancel()
             self.discard_if_empty(holding)
 

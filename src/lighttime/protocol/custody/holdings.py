@@ -28,6 +28,7 @@ from lighttime.protocol.bp.header import (
 )
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_traffic_class
+from lighttime.protocol.list_splice import MIN_LONG_LENGTH, splice_items
 from lighttime.protocol.ltp.events import Event
 from lighttime.protocol.routing.interface import Decision
 from lighttime.protocol.timers import Timer
@@ -200,7 +201,7 @@ class BundleRange:
             return None
         if holding.green_length:
             return None
-        previous = holding.ranges[max(0, holding.find_index(self.first) - 1)]
+        previous = holding.get_range(max(0, holding.find_index(self.first) - 1))
         if (
             previous.first + previous.count == self.first
             and previous.owner is self.owner
@@ -302,9 +303,24 @@ class Holding(Timer):
         elif self.source == context.node:
             self.storage_class = SOURCE_CLASS
         self.link_mask = ALL_LINK_TYPES
-        self.ranges: list[BundleRange] = []  # sorted and disjoint
-        self._found_index = 0  # the result of the latest search of `find_index`
+        self._ranges: list[BundleRange] = []  # sorted and disjoint, from `_start` on
+        self._start = 0  # see `splice_items`
+        self._found_index = 0  # the result of the latest search of `_find_slot`
         self.is_registered = False  # in `Custodian.holdings`
+
+    @property
+    def ranges(self) -> list[BundleRange]:
+        """All ranges, in order. Unlike `has_ranges` and `get_range`, this can take linear time."""
+        if self._start:
+            del self._ranges[: self._start]
+            self._start = 0
+        return self._ranges
+
+    def has_ranges(self) -> bool:
+        return len(self._ranges) > 0
+
+    def get_range(self, index: int) -> BundleRange:
+        return self._ranges[self._start + index]
 
     def fire(self) -> None:
         self._context.emit_event(HoldingDue(self))
@@ -318,17 +334,20 @@ class Holding(Timer):
 
     def find_index(self, first: int) -> int:
         """Return the index of the first range that does not start before `first`."""
-        ranges = self.ranges
-        low, high = 0, len(ranges)
-        if not high or first <= ranges[0].first:
-            return 0
+        return self._find_slot(first) - self._start
+
+    def _find_slot(self, first: int) -> int:
+        ranges = self._ranges
+        low, high = self._start, len(ranges)
+        if not high or first <= ranges[low].first:
+            return low
         if ranges[high - 1].first < first:
             return high
         # Blocks and signals each take consecutive ranges, which are in no cache.
-        hint = min(self._found_index, high - 1)
+        hint = max(low, min(self._found_index, high - 1))
         if ranges[hint].first >= first:
             high = hint
-            low = hint if ranges[hint - 1].first < first else 0
+            low = hint if ranges[hint - 1].first < first else low
         else:
             low = hint + 1
             high = low if ranges[low].first >= first else high
@@ -342,27 +361,34 @@ class Holding(Timer):
         return low
 
     def insert_range(self, bundle_range: BundleRange) -> None:
-        index = self.find_index(bundle_range.first)
-        if index == len(self.ranges):
-            self.ranges.append(bundle_range)
+        ranges, slot = self._ranges, self._find_slot(bundle_range.first)
+        if slot == len(ranges):
+            ranges.append(bundle_range)
+        elif self._start:
+            self._start = splice_items(
+                ranges, self._start, slot, slot, [bundle_range], bundle_range
+            )
         else:
-            self.ranges.insert(index, bundle_range)
+            ranges.insert(slot, bundle_range)
 
     def remove_range(self, bundle_range: BundleRange) -> None:
-        self.ranges.pop(self.find_index(bundle_range.first))
+        ranges, slot = self._ranges, self._find_slot(bundle_range.first)
+        if self._start or len(ranges) > MIN_LONG_LENGTH:
+            self._start = splice_items(ranges, self._start, slot, slot + 1, [], bundle_range)
+        else:
+            ranges.pop(slot)
 
     def has_bundles(self, first: int, end: int) -> bool:
         """Return whether any of the bundles `first:end` is stored."""
-        index = self.find_index(end) - 1
-        return index >= 0 and self.ranges[index].first + self.ranges[index].count > first
+        ranges, slot = self._ranges, self._find_slot(end) - 1
+        return slot >= self._start and ranges[slot].first + ranges[slot].count > first
 
     def select_ranges(self, first: int, end: int) -> list[BundleRange]:
         """Return the stored ranges within `first:end`, splitting those that cross its bounds."""
-        ranges = self.ranges
         selected: list[BundleRange] = []
         index = max(0, self.find_index(first) - 1)
-        while index < len(ranges):
-            bundle_range = ranges[index]
+        while self._start + index < len(self._ranges):
+            bundle_range = self.get_range(index)
             if bundle_range.first >= end:
                 break
             if bundle_range.first >= first:

@@ -1,9 +1,14 @@
 """Location records by bundle identity."""
 
+from typing import Final
+
 from lighttime.ledger.schema import CLIENT_STREAM, STREAM_KIND_SHIFT
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.custody.record_ranges import find_overlap, overwrite_range
 from lighttime.protocol.custody.records import Location
+from lighttime.protocol.list_splice import MIN_LONG_LENGTH
+
+_FILLER: Final = Location(0, 0, -1, 0, 0, 0, 0, 0)  # see `overwrite_range`
 
 
 def _get_key(stream: int, offset: int) -> int:
@@ -54,7 +59,7 @@ class LocationTable:
         elif first >= locations[-1].first + locations[-1].count:
             locations.append(location)
         else:
-            overwrite_range(locations, first, first + location.count, [location])
+            overwrite_range(locations, first, first + location.count, [location], _FILLER)
 
     def find_locations(self, header: Header, first: int, count: int) -> list[Location]:
         key = _get_key(header.stream, header.offset)
@@ -72,10 +77,14 @@ class LocationTable:
         key = _get_key(header.stream, header.offset)
         locations = self._flows.get(key)
         if locations is not None:
-            if len(removed) == 1 and removed[0] is locations[0]:
+            if (
+                len(removed) == 1
+                and removed[0] is locations[0]
+                and len(locations) <= MIN_LONG_LENGTH
+            ):
                 locations.pop(0)
             else:
-                overwrite_range(locations, first, first + count, [])
+                overwrite_range(locations, first, first + count, [], _FILLER)
             if not locations:
                 del self._flows[key]
         elif len(self._clients[key]) > 1:
@@ -91,14 +100,14 @@ class LocationTable:
         selected = source.find_locations(header, first, count)
         if len(selected) > 1:
             locations = self._flows.setdefault(_get_key(header.stream, header.offset), [])
-            overwrite_range(locations, first, first + count, selected)
+            overwrite_range(locations, first, first + count, selected, _FILLER)
         elif selected:
             self.add_location(selected[0])
 
     def list_locations(self) -> list[Location]:
         result: list[Location] = []
         for locations in self._flows.values():
-            result += locations
+            result += [location for location in locations if location.first >= 0]
         for by_sequence in self._clients.values():
             result += by_sequence.values()
         return result

@@ -3,6 +3,7 @@
 from typing import TypeVar, cast
 
 from lighttime.protocol.custody.records import RangeRecord
+from lighttime.protocol.list_splice import MIN_LONG_LENGTH, splice_items
 
 _Range = TypeVar("_Range", bound=RangeRecord)
 
@@ -32,8 +33,17 @@ def find_overlap(records: list[_Range], first: int, end: int) -> tuple[int, int]
     return left, _count_before(records, end)
 
 
-def overwrite_range(records: list[_Range], first: int, end: int, inserted: list[_Range]) -> None:
-    """Replace what the sorted, disjoint `records` say about `first:end` with `inserted`."""
+def overwrite_range(
+    records: list[_Range],
+    first: int,
+    end: int,
+    inserted: list[_Range],
+    filler: _Range | None = None,
+) -> None:
+    """Replace what the sorted, disjoint `records` say about `first:end` with `inserted`.
+
+    With a `filler`, whose `first` is negative, a long list may begin with references to that.
+    """
     left, right = find_overlap(records, first, end)
     if left < right:
         head = records[left]
@@ -42,4 +52,9 @@ def overwrite_range(records: list[_Range], first: int, end: int, inserted: list[
             inserted.insert(0, cast("_Range", head.select_range(head.first, first)))
         if tail.first + tail.count > end:
             inserted.append(cast("_Range", tail.select_range(end, tail.first + tail.count)))
-    records[left:right] = inserted
+    if filler is None or (
+        len(records) <= MIN_LONG_LENGTH and not (records and records[0].first < 0)
+    ):
+        records[left:right] = inserted
+    else:
+        splice_items(records, _count_before(records, 0), left, right, inserted, filler)
