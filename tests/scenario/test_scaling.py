@@ -2,12 +2,15 @@
 
 from unittest.mock import Mock
 
+import msgspec
+import pytest
+
 from lighttime import apply_changes
 from lighttime.cluster.launch.provisioning import create_resource_model
 from lighttime.plan.model import Flow
-from lighttime.scenario import revisions
+from lighttime.scenario import later_start, revisions, usable_time
 from lighttime.scenario.resolve import build_run_config
-from lighttime.scenario.run_config_files import save_run_config
+from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from tests.support.pass_plans import build_orbiter, list_passes, make_product
 from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_scenario
 
@@ -62,3 +65,53 @@ def test_disk_estimate_covers_the_input_of_plan_updates(tmp_path):
 
     (base_size, base_estimate), (size, estimate) = measure_disk(1), measure_disk(11)
     assert size - base_size <= 1.25 * (estimate - base_estimate) + base_size
+
+
+def build_changed_orbiter(change_count, **keys):
+    """Each change cancels a pass, and adds an outage of the next."""
+    starts, link = range(100, 4100, 100), "orbiter<->station"
+    changes = [
+        {
+            "at": start - 10,
+            "cancel": [{"link": link, "end": start + 50}],
+            "faults": [{"kind": "outage", "link": link, "start": start + 110, "end": start + 120}],
+        }
+        for start in starts[:change_count]
+    ]
+    passes = list_passes(*((start, start + 50) for start in starts))
+    return build_orbiter(passes, [make_product("a", 60)], changes=changes, **keys)
+
+
+@pytest.mark.parametrize(
+    ("module", "name"),
+    [
+        (revisions, "overlay_contacts"),
+        (usable_time, "find_blocked_time"),
+        (later_start, "_shift_contacts"),
+    ],
+)
+def test_changes_do_not_convert_the_earlier_revisions_again(monkeypatch, module, name):
+    monkeypatch.setattr(module, name, function := Mock(wraps=getattr(module, name)))
+
+    def count_calls(change_count):
+        function.reset_mock()
+        build_changed_orbiter(change_count, start=50, acquisition_time=2)
+        return function.call_count
+
+    assert count_calls(32) <= 6 * count_calls(8)
+
+
+def encode_sources(run_config):
+    sources = [branch.source for branch in run_config.scripted_changes]
+    return msgspec.json.decode(msgspec.json.encode(sources, enc_hook=lambda array: array.tolist()))
+
+
+@pytest.mark.parametrize("keys", [{}, {"start": 50, "acquisition_time": 2}])
+def test_manifest_is_linear_in_the_changes_and_restores_them(tmp_path, keys):
+    def measure_manifest(change_count):
+        run_config = build_run_config(build_changed_orbiter(change_count, **keys))
+        save_run_config(run_config, directory := tmp_path / str(change_count))
+        assert encode_sources(load_run_config(directory)) == encode_sources(run_config)
+        return (directory / "replay.json").stat().st_size
+
+    assert measure_manifest(32) <= 4.5 * measure_manifest(8)

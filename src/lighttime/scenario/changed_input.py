@@ -51,7 +51,10 @@ def _replace_shared_parts(
     branches = []
     for branch in run_config.scripted_changes:
         source = branch.source
-        revisions = [structs.replace(item, routing_tables={}) for item in source.revisions]
+        revisions = [
+            structs.replace(item, routing_tables={}) if item.routing_tables else item
+            for item in source.revisions
+        ]
         source = structs.replace(source, flows=convert_flows(source.flows), revisions=revisions)
         branches.append(structs.replace(branch, source=source))
     revisions = run_config.revisions

@@ -5,6 +5,7 @@ import os
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
@@ -32,8 +33,12 @@ from lighttime.scenario.run_config import (
     SessionContacts,
     TcpclListener,
 )
+from lighttime.scenario.shared_prefixes import omit_shared_prefixes, restore_shared_prefixes
 
-FORMAT_VERSION: Final = 3
+FORMAT_VERSION: Final = 4
+_PLAIN_VERSION: Final = (
+    3  # is written if `_Manifest.prefix_lengths` is empty, and needs no migration
+)
 _FIRST_CHECKSUM_VERSION: Final = 3
 CHECKSUMS_NAME: Final = "checksums.json"
 _MANIFEST_NAME: Final = "replay.json"
@@ -92,6 +97,7 @@ class _Manifest(_Header):
     run_config: _RunConfigFields = msgspec.field(name="replay")
     routing_tables: list[str]
     base_columns: dict[str, str] = {}  # by the name of an omitted file; see `save_run_config`
+    prefix_lengths: list[list[int]] = []  # see `omit_shared_prefixes`
 
 
 def _list_columns(run_config: RunConfig) -> dict[str, NDArray[Any]]:
@@ -201,14 +207,18 @@ def save_run_config(
             arrays[name] = array
     for index, array in enumerate(run_config.routing_tables.values()):
         arrays[f"routing_{index}"] = array
+    branches, prefix_lengths = omit_shared_prefixes(run_config.scripted_changes)
+    run_config = replace(run_config, scripted_changes=branches)
     manifest = {
-        "format_version": FORMAT_VERSION,
+        "format_version": FORMAT_VERSION if prefix_lengths else _PLAIN_VERSION,
         "plan": _select_fields(run_config.plan, _PlanFields),
         "replay": _select_fields(run_config, _RunConfigFields),
         "routing_tables": list(run_config.routing_tables),
     }
     if base_names:
         manifest["base_columns"] = base_names
+    if prefix_lengths:
+        manifest["prefix_lengths"] = prefix_lengths
     packer = _ArrayPacker(base_columns)
     encoded = msgspec.json.encode(manifest, enc_hook=packer.add_array)
     parts_by_name = {name: [array] for name, array in arrays.items()}
@@ -279,9 +289,14 @@ def _map_run_config(
     if not is_verified and (version >= _FIRST_CHECKSUM_VERSION or checksums_path.exists()):
         checksums = msgspec.json.decode(checksums_path.read_bytes(), type=dict[str, str])
     verify_file(_MANIFEST_NAME)
-    if version < FORMAT_VERSION:
+    if version < _PLAIN_VERSION:
         encoded = migrate_run_input(encoded, version)
     manifest = msgspec.json.decode(encoded, type=_Manifest, dec_hook=map_packed_array)
+    if manifest.prefix_lengths:
+        fields = manifest.run_config
+        fields.scripted_changes = restore_shared_prefixes(
+            fields.scripted_changes, manifest.prefix_lengths
+        )
     link_columns: dict[str, Any] = {name: map_column(name) for name in _LINK_COLUMNS}
     plan_fields = msgspec.structs.asdict(manifest.plan) | link_columns
     return RunConfig(
