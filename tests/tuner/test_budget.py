@@ -9,6 +9,7 @@ from lighttime.plan.settings_file import load_settings
 from lighttime.replay import runner, worker
 from lighttime.replay.simulation import TrialResult
 from lighttime.tuner import session, tuning
+from lighttime.tuner.learning import runs
 from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.search import validation
 from lighttime.tuner.search.stages import UNKNOWN_GAIN
@@ -77,3 +78,16 @@ def test_no_partial_result_contradicts_the_final_one(tune, tmp_path):
     assert final_result.get_exit_status() == 0
     (tmp_path / "trials.jsonl").write_text("")
     assert list_verdicts(tune(scenario, budget_seconds=1e7)) == list_verdicts(final_result)
+
+
+def test_budget_ends_the_pilot_run(tune, monkeypatch):
+    contacts = make_bidirectional_contacts("a", "b", 0, 9000, 1e6, 1)
+    flows = [make_flow("a", "b", count=80, interval=100)]
+    scenario = make_scenario(contacts, flows, faults=[make_fault("a", "b", loss=0.1)])
+    stream_replay, plan_times = runs.stream_replay, []
+    monkeypatch.setattr(
+        runs, "stream_replay", lambda *items: plan_times.append(stream_replay(*items).plan_time)
+    )
+    result = tune(scenario, budget_seconds=1e-9)
+    assert plan_times == [0]
+    assert result.get_exit_status() == 1

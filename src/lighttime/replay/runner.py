@@ -194,7 +194,7 @@ class TrialRunner:
         self.observer.show_progress("Timing a replay", 0, 1)
         node_count = len(self.model.scenario.plan.nodes)
         job_count = choose_job_count(node_count, self._allocator.count_cores())
-        limits = ReplayLimits(TIMING_SECONDS, job_count=job_count)
+        limits = ReplayLimits(min(TIMING_SECONDS, self.remaining_seconds), job_count=job_count)
         result = worker.run_trial(
             self.model, trial, lambda config, _: probe_replay(config, limits), ReplayLimits()
         )

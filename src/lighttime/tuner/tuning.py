@@ -13,7 +13,7 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import parse_duration
 from lighttime.replay.log import lock_output_directory
-from lighttime.replay.runner import Observer, open_runner
+from lighttime.replay.runner import Observer, OutOfTimeError, open_runner
 from lighttime.replay.samples import SampleModel
 from lighttime.replay.worker import Trial
 from lighttime.scenario.branch_samples import tabulate_link_values
@@ -64,8 +64,13 @@ def prepare_scenario(scenario: Scenario | Path | str, duration: str | None, verb
 
 
 def _build_model(
-    scenario: Scenario, options: TuningOptions, observer: Observer, budgets: tuple[int, ...]
+    scenario: Scenario,
+    options: TuningOptions,
+    observer: Observer,
+    budgets: tuple[int, ...],
+    deadline: float,
 ) -> tuple[SampleModel, Findings]:
+    """If `deadline` ends the pilot run, the model is that of the plan, and no trial follows."""
     runs = [load_measured_run(Path(directory)) for directory in options.run_directories]
     model, findings = learn_from_runs(scenario, runs)
     differs_from_plan = scenario.faults or (scenario.actual and not model.has_random_outages())
@@ -74,9 +79,13 @@ def _build_model(
         differs_from_plan = tabulate_link_values(scenario, None) is not scenario.plan.contacts
     if differs_from_plan and not runs and not options.is_plan_only:
         observer.show_progress("Measuring a pilot run", 0, 1)
-        run = measure_pilot_run(scenario)
-        learned_model, findings = learn_from_runs(scenario, [run], measures_faults=True)
-        model = SampleModel(scenario, pilot_contacts=learned_model.contacts)
+        try:
+            run = measure_pilot_run(scenario, deadline - time.monotonic())
+        except OutOfTimeError:
+            observer.show_message("warning: the budget ended during the pilot run")
+        else:
+            learned_model, findings = learn_from_runs(scenario, [run], measures_faults=True)
+            model = SampleModel(scenario, pilot_contacts=learned_model.contacts)
     return TargetSampleModel(**vars(model), target=options.target, budgets=budgets), findings
 
 
@@ -127,7 +136,7 @@ def tune_scenario(
         budgets = tuple(node.storage_bytes for node in resolve_plan(stated.plan, settings).nodes)
         patterns += target_model.fixed_keys
     fixed_keys = FixedKeys(scenario.plan, patterns, uncut.plan)
-    model, findings = _build_model(scenario, options, observer, budgets)
+    model, findings = _build_model(scenario, options, observer, budgets, deadline)
     result = TuningResult(scenario.settings, scenario.settings, findings)
     result.notes += describe_overrides(scenario)
     result.duration = None if options.duration is None else str(options.duration)

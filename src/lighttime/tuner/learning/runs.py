@@ -1,5 +1,7 @@
 """The ledgers that the tuner learns from: those of finished runs, or of a pilot replay."""
 
+import math
+import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -15,6 +17,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.replay.meter import select_records, stack_rows
+from lighttime.replay.runner import OutOfTimeError
 from lighttime.replay.simulation import ReplayLimits, stream_replay
 from lighttime.scenario.changed_input import load_current_input
 from lighttime.scenario.model import Scenario
@@ -55,11 +58,15 @@ def load_measured_run(run_directory: Path) -> MeasuredRun:
     )
 
 
-def measure_pilot_run(scenario: Scenario) -> MeasuredRun:
-    """Replay the first `PILOT_BURST_COUNT` bursts, and keep the records about the links."""
+def measure_pilot_run(scenario: Scenario, seconds: float = math.inf) -> MeasuredRun:
+    """Replay the first `PILOT_BURST_COUNT` bursts, and keep the records about the links.
+
+    Raise `OutOfTimeError` after `seconds`, because a part would give other results.
+    """
+    deadline = time.monotonic() + seconds
     run_config = build_run_config(scenario, payload_mode="virtual")
     parts = []
-    burst_count = 0
+    burst_count, is_late = 0, False
 
     def add_rows(ledgers: list[bytes]) -> int:
         nonlocal burst_count
@@ -70,7 +77,15 @@ def measure_pilot_run(scenario: Scenario) -> MeasuredRun:
             burst_count += int((rows[:, 1] == TRANSMIT).sum())
         return burst_count
 
-    stream_replay(run_config, ReplayLimits(burst_count=PILOT_BURST_COUNT), add_rows, 0)
+    def check_deadline(_driver: object) -> bool:
+        nonlocal is_late
+        is_late = burst_count <= PILOT_BURST_COUNT and time.monotonic() > deadline
+        return is_late
+
+    limits = ReplayLimits(burst_count=PILOT_BURST_COUNT)
+    stream_replay(run_config, limits, add_rows, 0, check_deadline)
+    if is_late:
+        raise OutOfTimeError
     rows, nodes = map(np.concatenate, zip(*parts, strict=True))
     read_records = partial(select_records, rows, nodes)
     return MeasuredRun(
