@@ -3,9 +3,10 @@
     python benchmarks/control_latency.py SCENARIO [--speed 60] [--changes 2] [RUN OPTIONS]
 
 Both times count from the start of the command's process. A command has taken effect when the run's
-clock reaches its plan time. Each change is an outage of one link at the earliest time; the last
-one is announced. The lag is the greatest of any node so far. CPU time and memory are the nodes' in
-the period of the command, which the row `none` gives for comparison.
+clock reaches its plan time. Each change is an outage of one link at the earliest time; the last one
+is announced. A cancellation follows, which revises the plan. The lag is the greatest of any node so
+far. CPU time and memory are the nodes' in the period of the command, which the row `none` gives for
+comparison.
 """
 
 import argparse
@@ -84,12 +85,19 @@ def write_change(directory: Path, plan: Plan, index: int, is_announced: bool) ->
     return path
 
 
+def write_cancellation(directory: Path, plan: Plan) -> Path:
+    hop = json.dumps(plan.format_hop(plan.link_source[0], plan.link_destination[0]))
+    (path := directory / "cancellation.toml").write_text(f"[[cancel]]\nlink = {hop}\n")
+    return path
+
+
 def report_commands(directory: Path, options: argparse.Namespace, run_options: list[str]) -> None:
     scenario, speed = load_scenario(options.scenario), options.speed
     argument_lists = [[], ["pause"], ["continue"], ["speed", str(speed / 2)], ["speed", str(speed)]]
     for index in range(options.changes):
         path = write_change(directory, scenario.plan, index, index == options.changes - 1)
         argument_lists.append(["apply", str(path)])
+    argument_lists += [["apply", str(write_cancellation(directory, scenario.plan))], [], []]
     with start_run(directory, scenario, speed, run_options):
         time.sleep(WARM_UP_SECONDS)
         for arguments in argument_lists:

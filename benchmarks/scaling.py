@@ -82,7 +82,7 @@ def prepare_backlog(directory: Path, count: int, run: RunCommand) -> list[str]:
         (directory / "plan.csv").read_text().replace(",0,", ",20000,")
     )
     run(RUN_ARGUMENTS)
-    return ["report", "out", "--budget", "0", "--backlog-at", "19000s"]
+    return ["report", "out", "--budget", "0", "--backlog-at", "19000s", "--backlog-out", "out.csv"]
 
 
 def prepare_rules(directory: Path, count: int, _run: RunCommand) -> list[str]:

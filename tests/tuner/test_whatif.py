@@ -302,3 +302,10 @@ def test_sweep_of_a_run_has_its_seed_and_settings(tmp_path, capsys):
     assert capture_command(capsys, "sweep", run.directory, *arguments)[0] == 0
     row = pl.read_parquet(tmp_path / "out/sweep.parquet").row(0, named=True)
     assert row["seed"] == 9 and 0 < row["delivered_bytes"] == run.summary.bytes.delivered < 8e6
+
+
+def test_products_that_exceed_the_memory_are_refused_before_any_replay(tmp_path, monkeypatch):
+    monkeypatch.setattr("lighttime.tuner.whatif.execution.get_available_bytes", lambda: 100)
+    with pytest.raises(InputError, match=r"needs at least .* of memory, and 100 B is available"):
+        compare_inline(build_rover_scenario(), OPTIONS, tmp_path)
+    assert not list(tmp_path.iterdir())

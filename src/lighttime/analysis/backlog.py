@@ -27,6 +27,13 @@ from lighttime.scenario.backlog_table import tabulate_backlog
 from lighttime.scenario.timeline import Timeline
 
 _SUBMISSION_KEY: Final = ("stream", "sequence")
+_STORED_COLUMNS: Final = (
+    *_SUBMISSION_KEY, "node", "destination", "created", "size", "green_size", "lifetime",
+    "priority", "part_group", "is_report",
+)  # fmt: skip
+# Submissions are located in slices, which bounds the joins' memory. Each slice scans the ledger.
+_MIN_SLICE_LENGTH: Final = 500_000
+_MAX_SLICE_COUNT: Final = 8
 
 
 class Backlog(NamedTuple):
@@ -298,6 +305,21 @@ def _build_backlog_flow(run: FinishedRun, parts: pl.DataFrame, time: int) -> Flo
     return convert_to_backlog(attach_submissions(flow, rows), parts["node"][0])
 
 
+def _list_parts(run: FinishedRun, time: int) -> pl.DataFrame:
+    """Return the rows of `_locate_parts` and `_locate_reports`, with their part groups."""
+    submissions = _list_live_submissions(run, time)
+    is_expired = pl.col("created") + pl.col("lifetime") < time
+    reports = _locate_reports(run, submissions.filter(is_expired), time)
+    submissions = submissions.filter(~is_expired)
+    length = max(_MIN_SLICE_LENGTH, -(-len(submissions) // _MAX_SLICE_COUNT))
+    slices = [*submissions.iter_slices(length)] or [submissions]
+    parts = pl.concat(_locate_parts(item, _read_receipts(run, item, time)) for item in slices)
+    return pl.concat(
+        [_assign_part_groups(run, parts), reports.with_columns(part_group=0)],
+        how="diagonal_relaxed",
+    ).with_columns(is_report=is_expired)
+
+
 def find_backlog(run: FinishedRun, time: int) -> Backlog:
     """Return each undelivered, unexpired byte at the plan time `time` once, at its custodian.
 
@@ -307,21 +329,18 @@ def find_backlog(run: FinishedRun, time: int) -> Backlog:
     end = run.reached_time if run.summary.is_stopped else run.plan.end
     if time > end:
         raise InputError(f"{run.format_time(time)} is after the run's end, {run.format_time(end)}")
-    submissions = _list_live_submissions(run, time)
-    is_expired = pl.col("created") + pl.col("lifetime") < time
-    reports = _locate_reports(run, submissions.filter(is_expired), time)
-    submissions = submissions.filter(~is_expired)
-    parts = _locate_parts(submissions, _read_receipts(run, submissions, time))
-    parts = pl.concat(
-        [_assign_part_groups(run, parts), reports.with_columns(part_group=0)],
-        how="diagonal_relaxed",
-    ).with_columns(is_report=is_expired)
-    stored = _omit_excess_rows(run, parts).sort("node", "stream", "created", "sequence")
-    groups = stored.partition_by("node", "stream", "green_size", "priority")
-    flows = [_build_backlog_flow(run, group, time) for group in groups]
-    rows = tabulate_backlog(replace(run.plan, end=run.plan.end - time), flows)
+    parts = _list_parts(run, time)
     split_count = parts.filter(pl.col("part_group") > 0)["part_group"].n_unique()
-    report_count = int(stored["is_report"].sum())
-    omitted_report_count = len(reports) - report_count
-    omitted_count = len(parts) - len(stored) - omitted_report_count
+    part_count, all_report_count = len(parts), int(parts["is_report"].sum())
+    parts = _omit_excess_rows(run, parts).select(_STORED_COLUMNS)
+    report_count = int(parts["is_report"].sum())
+    omitted_report_count = all_report_count - report_count
+    omitted_count = part_count - len(parts) - omitted_report_count
+    parts = parts.sort("node", "stream", "created", "sequence")
+    flows = [
+        _build_backlog_flow(run, group, time)
+        for group in parts.partition_by("node", "stream", "green_size", "priority")
+    ]
+    del parts
+    rows = tabulate_backlog(replace(run.plan, end=run.plan.end - time), flows)
     return Backlog(rows, split_count, omitted_count, report_count, omitted_report_count)

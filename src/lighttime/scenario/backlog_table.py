@@ -31,18 +31,21 @@ def tabulate_backlog(plan: Plan, flows: list[Flow]) -> pl.DataFrame:
             return format_endpoint_uri(plan.nodes, endpoint)
         return plan.describe_endpoint(endpoint)
 
-    names = [
-        escape_formula(flows[index].get_submission_name(sequence)) or None
-        for index, sequence in zip(indexes.tolist(), sequences.tolist(), strict=True)
-    ]
-    group_columns = [
-        flow.get_part_groups(np.arange(count)) for flow, count in zip(flows, counts, strict=True)
-    ]
+    names = pl.Series(dtype=pl.String).extend_constant(None, len(indexes))
+    part_groups = np.zeros(len(indexes), np.int64)
+    named_rows, name_cells = list[int](), list[str | None]()
+    for flow, first, count in zip(flows, counts.cumsum() - counts, counts.tolist(), strict=True):
+        part_groups[first : first + count] = flow.get_part_groups(np.arange(count))
+        if flow.submissions and flow.submissions.name_text is not None:
+            named_rows += range(first, first + count)
+            texts = map(flow.get_submission_name, range(count))
+            name_cells += (escape_formula(text) or None for text in texts)
+    if named_rows:
+        names.scatter(named_rows, pl.Series(name_cells, dtype=pl.String))
+    part_rows = np.flatnonzero(part_groups)
     numbers: dict[int, int] = {}  # in order of first occurrence
-    part_numbers = [
-        numbers.setdefault(group, len(numbers) + 1) if group else None
-        for column in group_columns
-        for group in column.tolist()
+    part_groups[part_rows] = [
+        numbers.setdefault(group, len(numbers) + 1) for group in part_groups[part_rows].tolist()
     ]
     has_lifetime = (deadlines < NEVER) | (times + lifetimes <= plan.end)
     # An empty deadline equals a stated lifetime, so MAX_PLAN_TIME stands for no deadline.
@@ -57,9 +60,9 @@ def tabulate_backlog(plan: Plan, flows: list[Flow]) -> pl.DataFrame:
         "lifetime (s)": np.where(has_lifetime, lifetimes / SECOND, np.nan),
         "deadline (s)": np.where(has_deadline, deadlines.clip(max=MAX_PLAN_TIME) / SECOND, np.nan),
         "flow": repeat_labels(lambda flow: escape_formula(flow.class_name)),
-        "name": pl.Series(names, dtype=pl.String),
+        "name": names,
         "green_size (B)": np.array([flow.green_size for flow in flows], np.int64)[indexes],
         "report_to": repeat_labels(lambda flow: format_cell(flow.report_to)),
-        "part_of": pl.Series(part_numbers, dtype=pl.Int64),
+        "part_of": pl.Series(part_groups).replace(0, None),
     }
     return pl.DataFrame(columns).fill_nan(None)

@@ -17,7 +17,8 @@ from lighttime.analysis.formatting import format_time
 from lighttime.cluster.manifest import RunError
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
-from lighttime.plan.units import format_count
+from lighttime.plan.memory import get_available_bytes
+from lighttime.plan.units import describe_size, format_count
 from lighttime.replay.log import lock_output_directory
 from lighttime.replay.paired import (
     Measures,
@@ -64,6 +65,10 @@ from lighttime.tuner.whatif.result import (
 )
 
 MAX_DELIVERY_COUNT: Final = 10**9  # products times samples in memory at once; each takes 9 B
+# The least bytes per product: in any case, for each option's results, and for each sample.
+_PRODUCT_MEMORY: Final = 110
+_OPTION_PRODUCT_MEMORY: Final = 80
+_DELIVERY_MEMORY: Final = 8
 _DIFFERENCE_FIELDS: Final = ("cost", "missed_count", "mean_latency_s")
 
 
@@ -167,6 +172,14 @@ def list_products(
         raise InputError(
             f"--seeds {seed_count}: {format_count(product_count, 'product')} permit at most "
             f"{MAX_DELIVERY_COUNT // product_count:,} samples"
+        )
+    size = product_count * (_PRODUCT_MEMORY + _OPTION_PRODUCT_MEMORY * max(1, len(changes)))
+    size += product_count * seed_count * _DELIVERY_MEMORY
+    if size > (available_size := get_available_bytes()):
+        raise InputError(
+            f"{scenario.name}: comparing {format_count(product_count, 'product')} needs at least "
+            f"{describe_size(size)} of memory, and {describe_size(available_size)} is available; "
+            "use fewer options or --seeds, or flows of fewer and larger submissions"
         )
     written = load_changed_scenario(get_base_scenario(scenario), scenario.settings, [])
     rules = scenario.branch.change.products if scenario.branch else ()
