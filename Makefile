@@ -11,7 +11,7 @@ PYTEST := $(BIN)/pytest --quiet --numprocesses $$((2 * $$(nproc))) --maxprocesse
 SOURCE_TESTS := tests/ltp tests/store $(patsubst %,tests/%.py,analysis/test_audit_broken_nodes \
 	cluster/test_payload_evidence protocol/test_agent_pair protocol/test_class_plans \
 	protocol/test_range_queue report/test_causes solvers/test_quotas verification/test_call_graph \
-	verification/test_fault_simulation emulator/test_tentative_releases)
+	verification/test_fault_simulation emulator/test_tentative_releases protocol/test_long_lists)
 SOURCE_CASES := tests/cluster/test_control.py::test_no_admission_time_exceeds_the_time_of_a_hold \
 	tests/protocol/test_incomplete_products.py::test_fast_link_into_a_full_relay_does_not_repeat_the_selection
 
