@@ -6,7 +6,7 @@ import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
-from lighttime.plan.constants import BULK, BUNDLE_STORAGE_OVERHEAD
+from lighttime.plan.constants import BULK, BUNDLE_STORAGE_OVERHEAD, EXPEDITED
 from tests.support.scenarios import (
     make_bidirectional_contacts,
     make_fault,
@@ -198,3 +198,22 @@ def test_hub_after_four_hops_uses_every_detour_pass_beside_a_degraded_relay():
     summary = audit_ledgers(run_config, run_in_process(run_config))
     assert not summary.violations
     assert summary.bundles.delivered == 320
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_expedited_refusal_does_not_limit_a_station_to_one_store_per_round_trip(seed):
+    """Blocks that await repair fill `station`. With credit in force, it passed 62 to 108 MB."""
+    end = 40_000
+    contacts = make_bidirectional_contacts("station", "center", 0, end, 1e6, 0.05)
+    flows = [make_flow("a", "center", size=100_000, interval=96, count=350, priority=EXPEDITED)]
+    for orbiter in "abc":
+        contacts += make_bidirectional_contacts(orbiter, "station", 0, end, 1e6, 900, 0.005)
+        flows.append(
+            make_flow(orbiter, "center", size=50_000, interval=28, count=1200, priority=BULK)
+        )
+    run_config = make_run_config(
+        contacts, flows, storage={"station": 2_000_000}, end=end, payload_mode="virtual", seed=seed
+    )
+    summary = audit_ledgers(run_config, run_in_process(run_config))
+    assert not summary.violations
+    assert summary.bytes.delivered > 130_000_000

@@ -52,6 +52,16 @@ def test_one_large_bundle_keeps_at_most_a_quarter_of_the_store():
     assert budget.count_submittable(False, CHARGE, CHARGE) == 750
 
 
+@pytest.mark.parametrize(("reserve_count", "is_kept"), [(100, True), (200, False)])
+def test_open_blocks_leave_an_expedited_reserve_of_up_to_an_eighth(reserve_count, is_kept):
+    budget = make_budget()
+    budget.expedited_reserve = reserve_count * CHARGE
+    while budget.can_reserve(BULK, CHARGE):
+        budget.add_reservation(CHARGE)
+    assert budget.can_reserve(EXPEDITED, budget.expedited_reserve) == is_kept
+    assert budget.is_mostly_reserved() == is_kept
+
+
 def test_open_blocks_and_unread_deliveries_leave_space_for_an_expedited_block():
     reserving, delivering = make_budget(), make_budget()
     while reserving.can_reserve(BULK, CHARGE):

@@ -78,12 +78,9 @@ class Advertiser(Timer):
 
         Most bytes in flight will then leave on arrival, so credit would only idle the link.
         """
-        budget = self._budget
-        stored_size = budget.get_stored_size()
         return (
-            stored_size < min(budget.reserved_size, budget.scarcity_level)
+            self._budget.is_mostly_reserved()
             and self._span.round_trip.inbound.get_delay() > MAX_SHORT_DELAY
-            and not budget.expedited_reserve
         )
 
     def check_credit(self) -> None:

@@ -136,6 +136,16 @@ class StorageBudget:
     def has_requested_storage(self) -> bool:
         return self.expedited_reserve > 0 or self._requested_charge > self._expected_charge
 
+    def is_mostly_reserved(self) -> bool:
+        """Return whether open blocks outweigh the stored bundles, and leave `expedited_reserve`.
+
+        Senders then need no credit to leave it. A large reserve could exclude all bulk deliveries.
+        """
+        return (
+            self.get_stored_size() < min(self.reserved_size, self.scarcity_level)
+            and self.expedited_reserve <= self.capacity // MAX_PLANNED_DIVISOR
+        )
+
     def set_floors(self, floors: dict[int, int], source_share: int = 0) -> None:
         """Also raise the source's floor to the part of `source_share` that it may use already.
 
@@ -192,7 +202,9 @@ class StorageBudget:
         free_size = self.capacity - used
         open_size = max(0, used - self.get_stored_size())
         if storage_class == LOCAL_CLASS:
-            kept_size = self.expedited_reserve if usage else 0
+            kept_size = self.expedited_reserve
+            if kept_size and not (usage or self.is_mostly_reserved()):
+                kept_size = 0
             if open_size:
                 kept_size = max(kept_size, self._expedited_margin + source_floor)
             elif used and usage + charge > self.capacity // 2:
