@@ -41,7 +41,7 @@ from lighttime.scenario.link_values import (
 )
 from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
 from lighttime.scenario.outages import Past, draw_outages
-from lighttime.scenario.partial_files import describe_links
+from lighttime.scenario.partial_files import describe_links, find_logged_period
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.tracks import find_tracks
@@ -136,6 +136,19 @@ def _find_open_outages(
     return select_rows(outages, np.flatnonzero(is_open))
 
 
+def _remove_unlogged_time(scenario: Scenario) -> ContactTable:
+    """Return `scenario.actual` without the passes that changes have added after its log's end.
+
+    A change before that end took the log for a complete record, and gave them its shortfall.
+    """
+    own, actual = get_past_scenario(scenario, 0), scenario.actual
+    assert actual
+    assert own.actual
+    logged_end = find_logged_period(own.plan, own.actual)[1]
+    later = select_rows(actual, np.flatnonzero(actual.start >= logged_end))
+    return subtract_contacts(actual, subtract_contacts(later, own.actual))
+
+
 def tabulate_link_values(scenario: Scenario, measured: ContactTable | None) -> ContactTable:
     """Return the planned time, with the values of the actual contacts and of `measured`.
 
@@ -145,7 +158,8 @@ def tabulate_link_values(scenario: Scenario, measured: ContactTable | None) -> C
     if scenario.actual:
         is_log = any(has_log_ended(scenario, item.time) for item in list_seed_branches(scenario))
         unlisted: Final = "unchanged" if is_log else "median"
-        values = transfer_link_values(planned, planned, scenario.actual, unlisted)
+        stated = _remove_unlogged_time(scenario) if is_log else scenario.actual
+        values = transfer_link_values(planned, planned, stated, unlisted)
     return select_worse_values(planned, values, measured or planned)
 
 
