@@ -94,7 +94,7 @@ def test_restored_nodes_keep_their_cost_tables_and_plan_updates(monkeypatch):
         contacts,
         [make_flow("a", "c", count=20, interval=30)],
         plan_updates=[
-            (time, [*contacts, *make_bidirectional_contacts("a", "c", time, 500)])
+            (time, [*contacts, *make_bidirectional_contacts("a", "c", time, time + 400)])
             for time in (100, 400)
         ],
     )

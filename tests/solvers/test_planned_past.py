@@ -38,15 +38,16 @@ CONTACTS = [
 
 
 @pytest.mark.parametrize("update_times", [[], [13_500]], ids=str)
-def test_update_with_the_same_contacts_delivers_every_product(update_times):
+def test_update_with_the_same_usable_contacts_delivers_every_product(update_times):
     flows = [
         make_flow(rover, "st", size=2_812_500, interval=10, count=10, lifetime=29_000)
         for rover in ("r0", "r1")
     ]
+    unusable_contact = ("o0", "st", 39_000, 39_100, 200_000, 600)  # without it, nothing is planned
     run_config = make_run_config(
         CONTACTS,
         flows,
-        plan_updates=[(time, CONTACTS) for time in update_times],
+        plan_updates=[(time, [*CONTACTS, unusable_contact]) for time in update_times],
         end=40_000,
         payload_mode="virtual",
     )

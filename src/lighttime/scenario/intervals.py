@@ -116,6 +116,11 @@ def splice_contacts(old: ContactTable, new: ContactTable, times: IntArray) -> Co
     return _merge_rows(table, is_separate)
 
 
+def has_equal_contacts(first: ContactTable, second: ContactTable) -> bool:
+    names = "offsets", *CONTACT_COLUMNS
+    return all(np.array_equal(getattr(first, name), getattr(second, name)) for name in names)
+
+
 def has_equal_rows(first: ContactTable, second: ContactTable, link: int) -> bool:
     """Return whether `link` has the same contacts in both tables."""
     first_rows, second_rows = (slice(*table.offsets[link : link + 2]) for table in (first, second))

@@ -37,7 +37,8 @@ def change_run_config(run_config: RunConfig, change: Change) -> RunConfig:
     assert change.time
     revisions = run_config.revisions or run_config.list_revisions(0)
     for revision in revisions:
-        migrate_routing_tables(run_config.plan, revision.routing_tables)
+        if not revision.is_redundant:
+            migrate_routing_tables(run_config.plan, revision.routing_tables)
     changed = build_run_config(
         insert_scripted_change(rebuild_scenario(run_config), change),
         payload_mode=run_config.payload_mode,

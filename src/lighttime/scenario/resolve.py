@@ -38,6 +38,7 @@ from lighttime.scenario.change_types import Branch, ResolvedBranch
 from lighttime.scenario.damage import apply_fault, remove_reacquisitions
 from lighttime.scenario.intervals import (
     clip_to_windows,
+    has_equal_contacts,
     overlay_contacts,
     select_rows,
     subtract_contacts,
@@ -141,6 +142,21 @@ def _plan_first_revision(
     return plan, tables
 
 
+def _is_redundant(scenario: Scenario, revision: PlanRevision, earlier: list[PlanRevision]) -> bool:
+    """Return whether each node of `revision` already has its contacts, settings and forecast."""
+    changes = (item.change for item in scenario.list_branches() if item.time == revision.time)
+    if any(change.assignments or change.products for change in changes):
+        return False
+    all_nodes = range(len(scenario.plan.nodes))
+    nodes = set(all_nodes if revision.nodes is None else revision.nodes)
+    for known in reversed(earlier):
+        if informed_nodes := nodes.intersection(all_nodes if known.nodes is None else known.nodes):
+            if not has_equal_contacts(known.contacts, revision.contacts):
+                return False
+            nodes -= informed_nodes
+    return True
+
+
 def _plan_revision(
     scenario: Scenario,
     plan: Plan,
@@ -150,6 +166,10 @@ def _plan_revision(
     build_tables: TableBuilder,
 ) -> PlanRevision:
     """Return a later `revision` with its routing tables and fragment sizes."""
+    earlier = [item for item in earlier if not item.is_redundant]
+    # A new plan starts from an estimate of the past, so it can lose what the one in force delivers.
+    if _is_redundant(scenario, revision, earlier):
+        return structs.replace(revision, routing_tables={}, is_redundant=True)
     revised_plan = replace(plan, contacts=revision.contacts)
     times = [item.time for item in (*earlier, revision)]
     past = PlannedPast(times, [item.routing_tables for item in earlier]) if revision.time else None
@@ -158,7 +178,7 @@ def _plan_revision(
     raise_problems(check_traffic_limit(scenario, replace(plan, flows=flows), settings))
     tables[FRAGMENT_LIMITS_TABLE] = np.array([flow.max_fragment_size for flow in flows], np.int64)
     release_table_ring(tables)
-    return structs.replace(revision, routing_tables=tables)
+    return structs.replace(revision, routing_tables=tables, is_redundant=False)
 
 
 def _resolve_past_radios(scenario: Scenario, seed: int, radio: ContactTable) -> list[ContactTable]:

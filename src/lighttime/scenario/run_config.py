@@ -57,6 +57,10 @@ class PlanRevision(msgspec.Struct, frozen=True, eq=False):
     contacts: ContactTable  # on the links of the plan
     routing_tables: dict[str, IntArray] = {}
     scheduled: ContactTable | None = None  # as `Schedule.contacts`, if the plan has a schedule
+    is_redundant: bool = False  # it changes nothing for `nodes`, which ignore it; it has no tables
+
+    def informs_node(self, node: int) -> bool:
+        return not self.is_redundant and (self.nodes is None or node in self.nodes)
 
 
 @dataclass(frozen=True)
@@ -108,8 +112,6 @@ class RunConfig:
 
     def list_revisions(self, node: int) -> list[PlanRevision]:
         """Return the plans that `node` knows, by time; the first is from time 0."""
-        return [
-            revision
-            for revision in self.revisions
-            if revision.nodes is None or node in revision.nodes
-        ] or [PlanRevision(0, None, self.plan.contacts, self.routing_tables)]
+        return [revision for revision in self.revisions if revision.informs_node(node)] or [
+            PlanRevision(0, None, self.plan.contacts, self.routing_tables)
+        ]

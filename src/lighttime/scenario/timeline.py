@@ -97,7 +97,7 @@ class Timeline:
         """Return the revisions that `node` learns at exactly `time`, which is positive."""
         revisions = self.run_config.revisions
         first, end = count_past_items(revisions, time - 1), count_past_items(revisions, time)
-        return [item for item in revisions[first:end] if item.nodes is None or node in item.nodes]
+        return [item for item in revisions[first:end] if item.informs_node(node)]
 
     def build_known_plan(self, revision: PlanRevision, time: int) -> Plan:
         """Return the plan of a node that has `revision` at `time`."""

@@ -6,6 +6,7 @@ A revision is planned from there. Planning the whole forecast again would assume
 from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import replace
+from heapq import heappop, heappush
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -14,7 +15,7 @@ from msgspec import structs
 from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER
 from lighttime.plan.model import Endpoint, Flow, IntArray, Plan, SubmissionList
 from lighttime.plan.submissions import attach_submissions
-from lighttime.protocol.routing.graph import LINK, WINDOW_OFFSET
+from lighttime.protocol.routing.graph import END, LINK, START, WINDOW_OFFSET, index_windows
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.quotas import QuotaTable
 from lighttime.protocol.routing.reservations import Reservation, load_reservations
@@ -53,6 +54,7 @@ class _Range(NamedTuple):
 
 class _Hop(NamedTuple):
     receiver: int
+    end: int  # of the transmission
     arrival: int
 
 
@@ -73,18 +75,32 @@ class _Revision:
         self._search = RouteSearch(tables, processing_delay)
         self._policies = PolicyRestrictions(plan, self._search)
         self._airtimes = airtimes
+        self.transfer_ends: dict[int, int] = {}  # by link: that of its last transfer
         self._quotas: dict[int, QuotaTable] = {}  # by node
         self._reservations: dict[int, dict[tuple[int, int, int], Reservation]] = {}  # by node
         quotas = tables.get("quotas", np.empty((2, 0), np.int64))
         self._quota_pairs = set(zip(*quotas[:2].tolist(), strict=True))  # (node, destination)
+
+    def find_reservation(self, item: _Range) -> Reservation | None:
+        if (node := item.node) not in self._reservations:
+            self._reservations[node] = load_reservations(self._tables.get("reservations"), node)
+        return self._reservations[node].get((item.stream, item.first, item.depth))
+
+    def list_reservation_columns(self, item: _Range) -> list[list[int]]:
+        """Return the column of "reservations" for the next hop of `item`, if it has one."""
+        if self.find_reservation(item) is None:
+            return []
+        table, key = self._tables["reservations"], (item.node, item.stream, item.first, item.depth)
+        is_equal = np.asarray(np.array(key) == table[:4].T).all(axis=1)
+        columns: list[list[int]] = table.T[is_equal].tolist()
+        return columns
 
     def take_hop(self, item: _Range) -> _Hop | None:
         """Return the next hop of `item`, or None if it stays at its node."""
         node, flow = item.node, self._plan.flows[item.stream]
         if node not in self._quotas:
             self._quotas[node] = QuotaTable(self._tables.get("quotas"), node, self._search)
-            self._reservations[node] = load_reservations(self._tables.get("reservations"), node)
-        if reservation := self._reservations[node].get((item.stream, item.first, item.depth)):
+        if reservation := self.find_reservation(item):
             time = max(item.time, reservation.release_time)
             return self._send_to_neighbor(item, reservation.next_hop, time)
         if flow.priority != EXPEDITED and (node, flow.destination.node) in self._quota_pairs:
@@ -151,8 +167,10 @@ class _Revision:
         window, departure = GraphWindow(self._search, index), self._find_departure(index, time)
         airtime = int(size * window.byte_time)
         excess = max(0, departure + airtime - window.end)
-        self._airtimes[self._get_window_key(index)] += airtime - excess
-        hop = _Hop(window.receiver, departure + airtime - excess + window.latency)
+        key, end = self._get_window_key(index), departure + airtime - excess
+        self._airtimes[key] += airtime - excess
+        self.transfer_ends[key[0]] = max(end, self.transfer_ends.get(key[0], 0))
+        hop = _Hop(window.receiver, end, end + window.latency)
         return hop, excess and int(excess / window.byte_time)
 
 
@@ -177,26 +195,56 @@ def _list_ranges(plan: Plan, time: int) -> list[_Range]:
     return sorted(ranges, key=lambda item: (-plan.flows[item.stream].priority, item.time))
 
 
-def _locate_ranges(plan: Plan, processing_delay: int, past: PlannedPast) -> list[_Range]:
-    """Return the ranges that are still on their way when the new revision begins."""
+class _State(NamedTuple):
+    """The traffic when the new revision begins."""
+
+    ranges: list[_Range]  # that are still on their way
+    # Of the transfers in progress: their end by link, and their columns of "reservations".
+    transfer_ends: dict[int, int]
+    reservations: list[list[int]]
+
+
+def _locate_ranges(plan: Plan, processing_delay: int, past: PlannedPast) -> _State:
     airtimes: dict[tuple[int, int], int] = defaultdict(int)
     revisions = [
         _Revision(plan, tables, processing_delay, end, airtimes)
         for tables, end in zip(past.tables, past.times[1:], strict=True)
     ]
-    located = []
-    for item in _list_ranges(plan, past.times[-1]):
-        destination = plan.flows[item.stream].destination.node
-        while item.node != destination and item.time < min(item.expiry, past.times[-1]):
-            revision = revisions[bisect_right(past.times, item.time) - 1]
-            hop = revision.take_hop(item) if item.depth < 2 * len(plan.nodes) else None
-            if hop is None:
-                item = item._replace(time=revision.end)
-            else:
-                item = item._replace(node=hop.receiver, time=hop.arrival, depth=item.depth + 1)
-        if item.node != destination and item.time < item.expiry:
-            located.append(item)
-    return located
+    located: dict[int, _Range] = {}  # by rank in `_list_ranges`
+    reservations: list[list[int]] = []
+    pending: list[tuple[int, int, int, _Range]] = []  # a heap
+
+    def queue_range(rank: int, item: _Range) -> None:
+        """A link sends reserved submissions by their due times, and the others after them."""
+        if item.node == plan.flows[item.stream].destination.node or item.time >= item.expiry:
+            return
+        if item.time >= past.times[-1]:
+            located[rank] = item
+            return
+        index = bisect_right(past.times, item.time) - 1
+        reservation = revisions[index].find_reservation(item)
+        heappush(pending, (index, reservation.due_time if reservation else NEVER, rank, item))
+
+    for rank, item in enumerate(_list_ranges(plan, past.times[-1])):
+        queue_range(rank, item)
+    while pending:
+        index, _, rank, item = heappop(pending)
+        if hop := revisions[index].take_hop(item) if item.depth < 2 * len(plan.nodes) else None:
+            if hop.end > past.times[-1]:
+                reservations += revisions[index].list_reservation_columns(item)
+            item = item._replace(node=hop.receiver, time=hop.arrival, depth=item.depth + 1)
+        else:
+            item = item._replace(time=revisions[index].end)
+        queue_range(rank, item)
+    ends = sorted(item for revision in revisions for item in revision.transfer_ends.items())
+    transfer_ends = {link: end for link, end in ends if end > past.times[-1]}
+    return _State([*located.values()], transfer_ends, reservations)
+
+
+def _has_contact(plan: Plan, sender: int, receiver: int, time: int) -> bool:
+    contacts = plan.contacts
+    rows = (slice(*contacts.offsets[link : link + 2]) for link in plan.find_links(sender, receiver))
+    return any(((contacts.start[i] <= time) & (time < contacts.end[i])).any() for i in rows)
 
 
 class RemainingTraffic:
@@ -216,7 +264,12 @@ class RemainingTraffic:
                 self.streams.append(stream)
                 self._origins.append(flow.count_submissions(time))
         groups: dict[tuple[int, int], list[_Range]] = defaultdict(list)
-        for item in _locate_ranges(plan, processing_delay, past):
+        located, self._transfer_ends, columns = _locate_ranges(plan, processing_delay, past)
+        # The new revision may have cancelled the rest of a transfer's pass.
+        self._open_reservations = [
+            column for column in columns if _has_contact(plan, column[0], column[4], time)
+        ]
+        for item in located:
             groups[item.stream, item.node].append(item)
         count = sum(item.end - item.first for ranges in groups.values() for item in ranges)
         step = 1 + count // _MAX_ROW_COUNT
@@ -227,8 +280,22 @@ class RemainingTraffic:
             self._origins.append(origins)
         self.plan = replace(plan, flows=flows)
 
+    def remove_busy_airtime(self, search: RouteSearch, tables: dict[str, IntArray]) -> RouteSearch:
+        """Return `search` of `tables` without the airtime of the transfers in progress."""
+        if not self._open_reservations:  # under quotas, the past has no location for a submission
+            return search
+        windows = tables["windows"].copy()
+        ends = np.zeros(len(self.plan.link_source), np.int64)
+        ends[list(self._transfer_ends)] = list(self._transfer_ends.values())
+        windows[START] = ends[windows[LINK]].clip(windows[START], windows[END] - 1)
+        tables = tables | {"windows": windows} | index_windows(self.plan, windows)
+        return RouteSearch(tables, search.processing_delay)
+
     def restore_identities(self, reservations: IntArray) -> IntArray:
-        """Return `reservations` for `plan`, with the run's streams, sequence numbers and depths."""
+        """Return `reservations` for `plan`, with the run's streams, sequence numbers and depths.
+
+        A transfer in progress keeps its reservation, which its unsent fragments still need.
+        """
         rows = reservations.T.tolist()
         for row in rows:
             origins = self._origins[row[1]]
@@ -236,7 +303,7 @@ class RemainingTraffic:
                 (origins + row[2], 0) if isinstance(origins, int) else origins[:, row[2]].tolist()
             )
             row[1:4] = self.streams[row[1]], sequence, depth + row[3]
-        return np.array(sorted(rows), dtype=np.int64).T.copy()
+        return np.array(sorted(rows + self._open_reservations), dtype=np.int64).T.copy()
 
 
 def _build_stored_flow(

@@ -82,6 +82,7 @@ def _plan_remaining_traffic(
         settings = structs.replace(
             settings, routing=structs.replace(settings.routing, planner="quotas")
         )
+    search = remaining.remove_busy_airtime(search, tables)
     planned = _plan_traffic(
         remaining.plan, settings, tables, search, past.has_table("reservations")
     )

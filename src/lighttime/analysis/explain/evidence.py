@@ -95,10 +95,11 @@ def _format_outage_title(run: FinishedRun, undos: Sequence[Undo], is_moved: bool
 
 def _list_uninformed_nodes(run: FinishedRun) -> list[str]:
     """Return the nodes that routed bundles and lacked a plan update."""
+    revision_count = sum(not item.is_redundant for item in run.run_config.revisions)
     return [
         node.name
         for index, node in enumerate(run.plan.nodes)
-        if len(run.run_config.list_revisions(index)) < len(run.run_config.revisions)
+        if len(run.run_config.list_revisions(index)) < revision_count
         and len(run.read_records(schema.QUEUE, index))
     ]
 
