@@ -44,20 +44,24 @@ def replay_flows(contacts, flows):
 
 
 @pytest.mark.parametrize(
-    ("flow_count", "submission_count"),
-    [(200, 1), pytest.param(800, 6, marks=mark_open_bug("long-samples-hide-endangered-flow"))],
+    ("flow_count", "submission_count", "sender"),
+    [
+        (200, 1, "sender"),
+        (800, 6, "sender"),
+        pytest.param(800, 6, "orbiter", marks=mark_open_bug("long-samples-hide-endangered-flow")),
+    ],
 )
-def test_deadline_expires_no_product_beside_disconnected_flows(flow_count, submission_count):
+def test_deadline_expires_no_product_beside_unrelated_flows(flow_count, submission_count, sender):
     days = range(0, 20 * DAY, DAY)
     contacts = make_passes([day + start for day in days for start in (10_000, 30_000)], 3600, 200)
     contacts += make_passes([day + 60_000 for day in days], 14_400, 200)
-    contacts += make_bidirectional_contacts("sender", "receiver", 0, DAY, 1e9, 1)
+    contacts += make_bidirectional_contacts(sender, "receiver", 0, DAY, 1e9, 1)
     flows = [
         make_products(20, 85 * KILOBYTE, DAY, deadline=15_000, lifetime=80_000),
         make_products(20, 130 * KILOBYTE, DAY, lifetime=40_000),
     ]
     options = {"count": submission_count, "size": 10**7 // submission_count**2, "lifetime": 1000}
-    flows += [make_flow("sender", "receiver", interval=1000, **options) for _ in range(flow_count)]
+    flows += [make_flow(sender, "receiver", interval=1000, **options) for _ in range(flow_count)]
     assert replay_flows(contacts, flows)[1].bundles.delivered == 20
 
 

@@ -17,11 +17,12 @@ from lighttime.plan.constants import BULK, BUNDLE_HEADER_SIZE, EXPEDITED, NEVER,
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.protocol.forwarding.deadlines import ENDANGERED_EXPIRIES_TABLE
-from lighttime.protocol.routing.graph import MAX_VOLUME, WINDOW_OFFSET
+from lighttime.protocol.routing.graph import LINK, MAX_VOLUME, WINDOW_OFFSET
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key
 from lighttime.protocol.routing.window import GraphWindow
 from lighttime.solvers.resources import AIRTIME_FACTOR
+from lighttime.solvers.route_samples import FlowSamples
 
 _SAMPLE_COUNT: Final = 1000  # for the bytes, and as many for the submissions
 # Each flow gets _RUNS_PER_LIFETIME runs of submissions per lifetime, up to _MAX_RUN_COUNT in all.
@@ -79,6 +80,20 @@ def _allocate_runs(plan: Plan, streams: list[int]) -> dict[int, int]:
         run_counts[stream] = min(demand, remaining_count // (len(demands) - index))
         remaining_count -= run_counts[stream]
     return run_counts
+
+
+def _list_competing_streams(
+    plan: Plan, search: RouteSearch, streams: list[int], flow_samples: list[FlowSamples]
+) -> list[int]:
+    """Return those of `streams` that leave a node on a sampled route of a flow with deadlines."""
+    window_senders = plan.link_source[search.windows[LINK]]
+    senders = {
+        item.flow.name: set(window_senders[[*chain(*item.routes)]].tolist())
+        for item in flow_samples
+    }
+    deadline_names = (plan.flows[stream].name for stream in get_flow_table(plan).deadline_streams)
+    nodes = {node for name in deadline_names for node in senders.get(name, ())}
+    return [s for s in streams if not nodes.isdisjoint(senders.get(plan.flows[s].name, ()))]
 
 
 def _list_samples(plan: Plan, stream: int, max_count: int, max_size: int) -> list[_Sample]:
@@ -348,7 +363,11 @@ def _summarize_periods(forwarding: _Forwarding) -> dict[tuple[int, _Hop], list[_
 
 
 def find_endangered_expiries(
-    plan: Plan, search: RouteSearch, hop_costs: list[int], has_quotas: bool
+    plan: Plan,
+    search: RouteSearch,
+    hop_costs: list[int],
+    flow_samples: list[FlowSamples],
+    has_quotas: bool,
 ) -> dict[str, IntArray]:
     """Return ENDANGERED_EXPIRIES_TABLE, or no table if no deadline endangers a sample.
 
@@ -373,6 +392,10 @@ def find_endangered_expiries(
     max_size = sum(sizes.values()) // _SAMPLE_COUNT + BUNDLE_HEADER_SIZE
     forwarding = _Forwarding(plan, search, hop_costs)
     run_counts = _allocate_runs(plan, list(sizes))
+    # These have the budget to themselves, so that traffic elsewhere does not lengthen their runs.
+    run_counts |= _allocate_runs(
+        plan, _list_competing_streams(plan, search, [*sizes], flow_samples)
+    )
     samples = {
         stream: _list_samples(plan, stream, max(max_count, run_counts[stream]), max_size)
         for stream in sizes

@@ -58,7 +58,7 @@ def build_routing_tables(
         # Planners count on blocks of the base size, and contended stores on their turnover.
         growth = {BLOCK_GROWTH_TABLE: np.array([BLOCK_GROWTH_DIVISOR])}
         tables |= _plan_remaining_traffic(plan, settings, tables, search, past) or growth
-        tables |= find_endangered_expiries(plan, search, hop_costs, "quotas" in tables)
+        tables |= find_endangered_expiries(plan, search, hop_costs, samples, "quotas" in tables)
     return tables
 
 
