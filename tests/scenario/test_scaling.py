@@ -8,7 +8,7 @@ import pytest
 from lighttime import apply_changes
 from lighttime.cluster.launch.provisioning import create_resource_model
 from lighttime.plan.model import Flow
-from lighttime.scenario import later_start, revisions, usable_time
+from lighttime.scenario import branch_samples, later_start, revisions, usable_time
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from tests.support.pass_plans import build_orbiter, list_passes, make_product
@@ -115,3 +115,15 @@ def test_manifest_is_linear_in_the_changes_and_restores_them(tmp_path, keys):
         return (directory / "replay.json").stat().st_size
 
     assert measure_manifest(32) <= 4.5 * measure_manifest(8)
+
+
+def test_drawn_samples_skip_the_changes_that_add_no_time(monkeypatch):
+    subtract_contacts = Mock(wraps=branch_samples.subtract_contacts)
+    monkeypatch.setattr(branch_samples, "subtract_contacts", subtract_contacts)
+
+    def count_subtractions(change_count):
+        subtract_contacts.reset_mock()
+        build_run_config(build_changed_orbiter(change_count, error_model={"lost": 0.1}))
+        return subtract_contacts.call_count
+
+    assert count_subtractions(32) <= 6 * count_subtractions(8)

@@ -7,6 +7,7 @@ get the same damage and losses wherever they keep a contact. journal/samples.md 
 from collections.abc import Callable
 from dataclasses import replace
 from functools import cache, partial, reduce
+from itertools import pairwise
 from typing import Final
 
 import numpy as np
@@ -51,8 +52,10 @@ _SEED_STRIDE: Final = 0x9E3779B97F4A7C15
 
 
 def _list_schedules(scenario: Scenario) -> list[Plan]:
-    """Return the scheduled plan before each branch, and that after the last."""
-    scenarios = [get_past_scenario(scenario, item.time) for item in scenario.list_branches()]
+    """Return the scheduled plan before all branches, after each that adds time, and at the end."""
+    branches = scenario.list_branches()
+    later = [branch for previous, branch in pairwise(branches) if previous.change.new_contacts]
+    scenarios = [get_past_scenario(scenario, item.time) for item in branches[:1] + later]
     return [item.plan.get_scheduled_plan() for item in (*scenarios, scenario)]
 
 
