@@ -60,6 +60,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [ion-sessions](ion-sessions.md) | Which bundles ION loses with a cancelled session |
 | [late-binding](late-binding.md) | Late binding |
 | [lazy-recovery](lazy-recovery.md) | Lazy recovery |
+| [linear-costs](linear-costs.md) | Costs that grew faster than the work |
 | [link-model](link-model.md) | Link types, shared antennas, linear delays and outages |
 | [links](links.md) | Links for other software |
 | [listed-ranges](listed-ranges.md) | Ranges of listed submissions |
