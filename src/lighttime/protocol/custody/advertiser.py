@@ -168,7 +168,8 @@ class Advertiser(Timer):
             return True
         self._division.update_shares()
         open_credits = self._division.open_credits.get(self._span.peer, {})
-        for key, _, charge in self._division.requests.get_requests(self._span.peer).values():
+        for request in self._division.requests.get_requests(self._span.peer).values():
+            key, charge = request.traffic_class, request.charge
             space = self._division.measure_space(self._span.peer, key, charge, used)
             if space // charge > max(0, open_credits.get(key, 0)) // charge:
                 return True

@@ -31,6 +31,10 @@ ADVERTISEMENT_TIMEOUT: Final = 15 * MINUTE
 EXPEDITED_TIMEOUT: Final = MINUTE  # replaces it while an expedited bundle waits, until overdue
 
 
+def _create_request(traffic_class: int, size: int, charge: int) -> CreditRequest:
+    return CreditRequest(traffic_class, min(UNLIMITED, max(size, charge)), charge)
+
+
 class RefusedRanges(RangeList):
     """Ranges of one class that the peer of `span` has refused."""
 
@@ -197,18 +201,17 @@ class BackPressure:
                 if key not in charges:
                     charges[key] = self._custodian.compute_required_charge(head.holding, peer)
         self._requested_classes = set(charges)
+        requests = [
+            _create_request(key, sizes.get(key, 0) + division.measure_backlog(key, peer), charge)
+            for key, charge in charges.items()
+        ]
         for key, charge in self._requested_charges.items():
-            if (
-                key not in charges
-                and not is_expedited_class(key)
-                and division.measure_backlog(key, peer)
-            ):
-                charges[key] = charge
+            if key not in charges and not is_expedited_class(key):
+                size = division.measure_backlog(key, peer)
+                if size:
+                    charges[key] = charge
+                    requests.append(_create_request(key, size, charge))
         self._requested_charges = charges
-        requests = []
-        for key, charge in charges.items():
-            size = sizes.get(key, 0) + division.measure_backlog(key, peer)
-            requests.append(CreditRequest(key, min(UNLIMITED, max(size, charge)), charge))
         return requests
 
     def handle_advertisement(self, has_progressed: bool) -> None:

@@ -245,7 +245,8 @@ class StorageDivision:
         expedited_size = expedited_charge = 0
         self.requests.remove_before(now - self._get_request_timeout())
         for requests in self.requests.by_peer.values():
-            for traffic_class, size, charge in requests.values():
+            for request in requests.values():
+                traffic_class, size, charge = request.traffic_class, request.size, request.charge
                 if is_expedited_class(traffic_class):
                     expedited_size += size
                     expedited_charge = max(expedited_charge, charge)

@@ -322,7 +322,8 @@ class Evictor(Timer):
             distances[peer] = 0 if is_ample and not peer.has_declined_fragment else node_distance
             if peer.has_standing_request():
                 distances[peer] = limit  # the progress that an eviction makes must not end it
-            for key, _, charge in peer.requests:
+            for request in peer.requests:
+                key, charge = request.traffic_class, request.charge
                 if not is_ample or charge > self._division.measure_space(
                     peer.span.peer, key, charge, used
                 ):

@@ -1,14 +1,17 @@
 """The credit that a node's neighbors have requested."""
 
+from typing import Final
+
 from lighttime.protocol.custody.classes import is_expedited_class
 from lighttime.protocol.custody.storage_status import CreditRequest
 
+_NO_REQUESTS: Final[dict[int, CreditRequest]] = {}  # read-only
 
-def _is_new(request: CreditRequest, previous: dict[int, CreditRequest]) -> bool:
-    known = previous.get(request.traffic_class)
-    if known is None or request.charge > known.charge or is_expedited_class(request.traffic_class):
-        return request != known
-    return request.size > 2 * known.size
+
+def _is_new(request: CreditRequest, known: CreditRequest) -> bool:
+    if is_expedited_class(request.traffic_class):
+        return request.size != known.size or request.charge != known.charge
+    return request.charge > known.charge or request.size > 2 * known.size
 
 
 class RequestTable:
@@ -20,7 +23,7 @@ class RequestTable:
         self._wait_starts: dict[int, dict[int, int]] = {}
 
     def get_requests(self, peer: int) -> dict[int, CreditRequest]:
-        return self.by_peer.get(peer, {})
+        return self.by_peer.get(peer, _NO_REQUESTS)
 
     def measure_backlog(self, traffic_class: int, next_hop: int) -> int:
         """Return the bytes of a class that wait upstream, which excludes `next_hop`."""
@@ -38,21 +41,29 @@ class RequestTable:
 
     def replace_requests(self, peer: int, requests: list[CreditRequest], now: int) -> bool:
         """Replace the requests of `peer`; return whether they differ enough to change shares."""
-        previous = self.by_peer.pop(peer, {})
-        for key, request in previous.items():
-            self._sizes[key] -= request.size
+        previous = self.by_peer.pop(peer, _NO_REQUESTS)
+        current: dict[int, CreditRequest] = {}
+        has_changed, repeated_count = len(previous) != len(requests), 0
+        for request in requests:
+            key = request.traffic_class
+            current[key] = request
+            known = previous.get(key)
+            if known is None:
+                has_changed = True
+                self._sizes[key] = self._sizes.get(key, 0) + request.size
+                self._wait_starts.setdefault(key, {})[peer] = now
+                continue
+            has_changed, repeated_count = has_changed or _is_new(request, known), repeated_count + 1
+            if request.size != known.size:
+                self._sizes[key] += request.size - known.size
+        if repeated_count < len(previous):
+            for key, request in previous.items():
+                if key not in current:
+                    self._sizes[key] -= request.size
+                    del self._wait_starts[key][peer]
         if requests:
-            self.by_peer[peer] = {request.traffic_class: request for request in requests}
-            self._times[peer] = now
-            for key, size, _ in requests:
-                self._sizes[key] = self._sizes.get(key, 0) + size
-                self._wait_starts.setdefault(key, {}).setdefault(peer, now)
-        for key in previous:
-            if key not in self.get_requests(peer):
-                del self._wait_starts[key][peer]
-        return len(previous) != len(requests) or any(
-            _is_new(request, previous) for request in requests
-        )
+            self.by_peer[peer], self._times[peer] = current, now
+        return has_changed
 
     def record_arrival(self, peer: int, traffic_class: int, size: int, now: int) -> bool:
         """Deduct `size` bytes from a request of `peer`; return whether that has met it."""

@@ -3,6 +3,7 @@
 from typing import Final, NamedTuple
 
 import cbor2
+from mypy_extensions import mypyc_attr
 
 from lighttime.protocol.routing.outages import Outage
 
@@ -22,12 +23,23 @@ class Credit(NamedTuple):
     class_sizes: dict[int, int]
 
 
-class CreditRequest(NamedTuple):
-    """Bundles of one class that lack credit, at a node and upstream of it."""
+@mypyc_attr(acyclic=True)
+class CreditRequest:
+    """Bundles of one class that lack credit, at a node and upstream of it.
 
-    traffic_class: int
-    size: int
-    charge: int  # that the first of them needs
+    A hub's signal has dozens of these, and a `NamedTuple` is constructed by the interpreter.
+    """
+
+    def __init__(self, traffic_class: int, size: int, charge: int) -> None:
+        self.traffic_class = traffic_class
+        self.size = size
+        self.charge = charge  # that the first of them needs
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, CreditRequest) and self.list_fields() == other.list_fields()
+
+    def list_fields(self) -> list[int]:
+        return [self.traffic_class, self.size, self.charge]
 
 
 class EvictionRequest(NamedTuple):
@@ -60,8 +72,8 @@ EMPTY_STATUS: Final = cbor2.dumps([0])
 def encode_status(status: StorageStatus) -> bytes:
     """Return a CBOR array of the fields up to the last one that is not empty."""
     credit = None if status.credit is None else list(status.credit)  # lists encode faster
-    fields: list[object] = [status.flags, credit, list(map(list, status.requests)), status.stall]
-    fields.append(status.outages)
+    requests = [request.list_fields() for request in status.requests]
+    fields: list[object] = [status.flags, credit, requests, status.stall, status.outages]
     while len(fields) > 1 and not fields[-1]:
         fields.pop()
     return cbor2.dumps(fields)
@@ -73,10 +85,11 @@ def decode_status(encoded: bytes) -> StorageStatus:
     if stall is not None:
         evictions = [item and EvictionRequest(tuple(item[0]), *item[1:]) for item in stall[2:]]
         stall = Stall(stall[0], stall[1], evictions[0], evictions[1])
+    rows: list[list[int]] = requests or []
     return StorageStatus(
         flags,
         None if credit is None else Credit(*credit),
-        [CreditRequest(*request) for request in requests or ()],
+        [CreditRequest(row[0], row[1], row[2]) for row in rows],
         stall,
         [Outage(*outage) for outage in outages or ()],
     )
