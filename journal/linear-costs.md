@@ -38,7 +38,7 @@ Plan updates that repeat the plan, in node processes with virtual payloads; the 
 | | 30 | 0.84; 0.89 GB | 0.37; 1.17 GB | 174; 51; 494 MB |
 | 100 nodes, 4,000 random pairs | 40 | 4.0 GB in the test's report; 1.29 GB | 1.25; 1.51 GB | 454 MB; not run; 532 MB |
 
-The disk estimate takes 220 B per contact and revision, because the test had measured 195 B. These plans need 67 to 96 B.
+Such updates were still planned then; nodes now ignore one that changes nothing. The disk estimate takes 220 B per contact and revision, because the test had measured 195 B. These plans need 67 to 96 B.
 
 ## Choices
 

@@ -32,7 +32,10 @@ def test_superseded_plans_are_freed():
         return sum(type(item) is Plan for item in gc.get_objects())
 
     contacts = make_bidirectional_contacts("a", "b", 0, 1000)
-    updates = [(10 * index, contacts) for index in range(1, 21)]
+    updates = [
+        (10 * index, make_bidirectional_contacts("a", "b", 0, 1000 + index))
+        for index in range(1, 21)
+    ]
     run_config = make_run_config(contacts, [make_flow("a", "b")], plan_updates=updates)
     initial_count = count_plans()
     run_in_process(run_config)

@@ -20,8 +20,12 @@ def test_planning_of_revisions_takes_hops_linear_in_their_number(monkeypatch):
 
     def count_hops(update_count):
         take_hop.reset_mock()
-        updates = [(100 + 10 * index, contacts) for index in range(update_count)]
-        flows, settings = [make_flow("a", "b")], ["routing.planner=quotas"]
+        updates = [
+            (100 + 10 * index, make_bidirectional_contacts("a", "b", 5000, 6001 + index))
+            for index in range(update_count)
+        ]
+        flows = [make_flow("a", "b", count=20, size=10**7, interval=1)]
+        settings = ["routing.planner=quotas"]
         build_run_config(make_scenario(contacts, flows, plan_updates=updates, settings=settings))
         require_setup(take_hop.call_count, "each revision is planned from its past")
         return take_hop.call_count
