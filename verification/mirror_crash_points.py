@@ -9,8 +9,8 @@ import os
 import shutil
 import signal
 import socket
-import sys
 import tempfile
+import threading
 from collections.abc import Iterator
 from contextlib import closing
 from ctypes import c_long
@@ -41,7 +41,7 @@ def serve_until_call(countdown: c_long, *arguments: Any) -> None:
             if not countdown.value:
                 os.kill(os.getpid(), signal.SIGKILL)
 
-    os.register_at_fork(after_in_child=lambda: sys.setprofile(count_call))
+    threading.setprofile(count_call)
     serve_mirrors(*arguments)
 
 

@@ -2,12 +2,6 @@
 
 Found by an independent test of aabbd0fe, stalls and operator parts. No fix has been attempted.
 
-## `stalls-failed-fork-fails-run`
-
-- **Symptom:** A few seconds of EAGAIN from `fork` on a host with only mirrors fail the whole run.
-- **Cause:** Neither `serve_mirrors` nor `Supervisor._fork_children` catches the error.
-- **Expected failure:** `test_mirror_server_survives_a_failed_fork` in `tests/emulator/test_open_fault_bugs.py`.
-
 ## `stalls-transient-error-rejects-checkpoint`
 
 - **Symptom:** ENOMEM while a checkpoint is read deletes it, so an unpaced run can restart from plan time 0.

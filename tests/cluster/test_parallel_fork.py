@@ -1,5 +1,6 @@
 import errno
 import os
+from unittest.mock import Mock
 
 import pytest
 
@@ -19,8 +20,16 @@ def test_failed_fork_of_an_intermediate_parent_is_raised(monkeypatch):
     monkeypatch.setattr(os, "fork", fork_only_in_caller)
     monkeypatch.setattr(parallel_fork.gc, "freeze", lambda: None)
     monkeypatch.setattr(parallel_fork, "create_heap_template", lambda: None)
+    monkeypatch.setattr(parallel_fork, "_RETRY_INTERVAL_S", 0)
     with pytest.raises(BlockingIOError, match="cannot fork"):
         parallel_fork.fork_processes([lambda: os._exit(0)] * MIN_TEMPLATE_PROCESS_COUNT)
+
+
+def test_fork_is_repeated_after_a_brief_limit(monkeypatch):
+    errors = [OSError(number, os.strerror(number)) for number in (errno.EAGAIN, errno.ENOMEM)]
+    monkeypatch.setattr(os, "fork", Mock(side_effect=[*errors, 123]))
+    monkeypatch.setattr(parallel_fork.gc, "freeze", lambda: None)
+    assert parallel_fork.fork_processes([pytest.fail]) == [123]
 
 
 def test_task_limit_includes_the_free_process_identifiers(monkeypatch, tmp_path):

@@ -135,7 +135,7 @@ def test_verification_by_the_mirror_counts_as_progress_once_per_stop(
             host.kill_server()
             host.start_server()
             wait_until(lambda count=session_count: len(counts) > count, "the node reconnects")
-    assert counts == [2 * part_count, part_count, 0 if is_stopping else part_count]
+    assert counts == [part_count, part_count, 0 if is_stopping else part_count]
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
@@ -156,7 +156,7 @@ def test_verification_of_a_store_counts_as_progress(host, tmp_path, monkeypatch,
     with closing(host.create_store(directory, **options)) as store:
         store.recover()
         store.commit(b"", b"", snapshot=False, wait=True)
-        mirror_count = 4 * part_count  # it verifies its copy in each of two sessions
+        mirror_count = 2 * part_count  # it verifies its ledger and its payloads once
         assert report_progress.call_count - mirror_count == (4 if is_restored else 2) * part_count
         report_progress.reset_mock()
     assert report_progress.call_count == 2 * part_count

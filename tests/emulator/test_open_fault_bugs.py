@@ -2,40 +2,19 @@
 
 import errno
 import os
-import socket
 from contextlib import suppress
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
 from lighttime.emulator.checkpoints.barrier import RollbackRequiredError
 from lighttime.emulator.checkpoints.files import REJECTED_NAME, list_checkpoints
-from lighttime.emulator.mirror import server
 from tests.emulator.test_node_checkpoints import Source
 from tests.support.local_nodes import start_local_nodes
 from tests.support.open_bugs import require_setup
 from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 
 TRANSIENT_ERRORS = "journal/bugs/open-transient-errors-are-final.md"
-
-
-class NextAcceptError(BaseException):
-    """Ends the loop of a mirror server that waits for another connection."""
-
-
-@pytest.mark.xfail(strict=True, raises=BlockingIOError, reason=TRANSIENT_ERRORS)
-def test_mirror_server_survives_a_failed_fork(tmp_path, monkeypatch):
-    def fork_process():
-        raise OSError(errno.EAGAIN, os.strerror(errno.EAGAIN))
-
-    for name in ("create_service_listener", "signal", "file_io"):  # these affect the process
-        monkeypatch.setattr(server, name, Mock())
-    monkeypatch.setattr(os, "fork", fork_process)
-    with socket.socket() as stream:
-        monkeypatch.setattr(server, "accept_socket", Mock(side_effect=[stream, NextAcceptError]))
-        with pytest.raises(NextAcceptError):
-            server.serve_mirrors(tmp_path, tmp_path, b"0123456789abcdef-test", 0, "a")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason=TRANSIENT_ERRORS)

@@ -3,7 +3,7 @@
 import errno
 import os
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from itertools import chain, pairwise
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -87,11 +87,13 @@ class Replica:
         self._size_since_snapshot = segment.size - self._snapshot_size
         # Only the replicas of a paced run have incarnations, and readers of their histories.
         self._summary = SummaryWriter(files_directory, segment) if self.incarnations else None
-        self._log = ReservedFile(files_directory / LOG_NAMES[index])
-        self._spare_log = ReservedFile(files_directory / LOG_NAMES[1 - index])
-        self._archive = ReservedFile(files_directory / ARCHIVE_NAME)
         self._payload_path = files_directory / PAYLOAD_NAME
-        self.payload_fd = os.open(self._payload_path, os.O_RDWR)
+        with ExitStack() as resources:
+            self._log = _open_reserved_file(files_directory / LOG_NAMES[index], resources)
+            self._spare_log = _open_reserved_file(files_directory / LOG_NAMES[1 - index], resources)
+            self._archive = _open_reserved_file(files_directory / ARCHIVE_NAME, resources)
+            self.payload_fd = os.open(self._payload_path, os.O_RDWR)
+            resources.pop_all()
         # Offsets and bytes that older content of the files lacks.
         self._frame_header = self._previous_frame_header = segment.last_frame_header
         self._archive_tail = (0, b"")
@@ -332,6 +334,12 @@ def read_stored_pieces(directory: Path, pieces: Iterable[Piece]) -> Iterator[Fil
                 yield FileRange(PAYLOAD_NAME, piece[0], data)
             else:
                 yield from (FileRange(PAYLOAD_NAME, page) for page in unreadable_pages)
+
+
+def _open_reserved_file(path: Path, resources: ExitStack) -> ReservedFile:
+    file = ReservedFile(path)
+    resources.callback(os.close, file.fd)
+    return file
 
 
 def _get_tail(chunk: bytes | bytearray, end_offset: int) -> tuple[int, bytes]:

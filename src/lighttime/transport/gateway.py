@@ -12,6 +12,7 @@ import socket
 import struct
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
@@ -24,6 +25,8 @@ _BODY_SIZE: Final = _ROUTE.size + 32  # followed by their HMAC-SHA256
 _ROUTE_HEADER: Final = HEADER.pack(_BODY_SIZE)
 # By service path. Each free slot of a full queue would otherwise wake every waiting thread.
 _sender_locks: Final[dict[Path, threading.Lock]] = {}
+_polling_locks: Final[dict[Path, threading.Lock]] = {}
+_POLL_INTERVAL_SECONDS: Final = 0.02
 
 
 def create_route(key: bytes, run_id: str, service: str) -> bytes:
@@ -71,6 +74,21 @@ def forward_socket(stream: socket.socket, socket_directory: Path, service: str) 
             sender.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
             sender.connect(str(path))
             sender.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, descriptors)])
+    finally:
+        lock.release()
+
+
+def wait_for_service(socket_directory: Path, service: str, is_starting: Callable[[], bool]) -> None:
+    """While `is_starting` returns True, wait a handshake's timeout for `service` to listen."""
+    path = _get_service_path(socket_directory, service)
+    deadline = time.monotonic() + HANDSHAKE_TIMEOUT_SECONDS
+    lock = _polling_locks.setdefault(path, threading.Lock())  # one thread polls for all
+    if not lock.acquire(timeout=HANDSHAKE_TIMEOUT_SECONDS):
+        return
+    try:
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
+            while probe.connect_ex(str(path)) and time.monotonic() < deadline and is_starting():
+                time.sleep(_POLL_INTERVAL_SECONDS)
     finally:
         lock.release()
 

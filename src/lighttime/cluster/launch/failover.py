@@ -268,6 +268,12 @@ class Failover:
         """Return the names of the members whose silence will probably last until the timeout."""
         return self._detector.list_silent_hosts(_LEASE_SHARE) if self._detector else frozenset()
 
+    def has_returned_hosts(self) -> bool:
+        """Return whether a removed host answers, so that a rejoin will probably follow."""
+        state, detector = self._state, self._detector
+        names = detector.get_heartbeats() if detector else {}
+        return state is not None and any(host.name in names for host in state.layout.lost_hosts)
+
     @contextlib.contextmanager
     def guard_requests(self, hosts: list[RemoteHost]) -> Iterator[None]:
         """Fail the requests to those of `hosts` that fall silent. Only one thread may call this."""

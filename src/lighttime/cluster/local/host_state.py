@@ -36,7 +36,7 @@ STATUS_EARLY_EXIT_COUNT: Final = STATUS_ERROR_COUNT + 2
 STATUS_EXIT_CAUSE: Final = STATUS_ERROR_COUNT + 3
 STATUS_FORK_TIME: Final = STATUS_ERROR_COUNT + 4  # `time.monotonic_ns()`; in a backoff, its end
 # Raise it when a build has other shared memory or messages than one with the same version number.
-_RUNTIME_REVISION: Final = 8
+_RUNTIME_REVISION: Final = 9
 _ROW_WIDTH: Final = 24  # in all releases, so that any of them can read the first columns
 _SHARED_MEMORY_DIRECTORY: Final = "/dev/shm"
 _PROGRESS_FIELDS: Final = ("plan_time", "delivered_count", "delivered_bytes", "stored_bytes")
@@ -118,6 +118,12 @@ def get_runtime_root() -> Path:
     return Path(_SHARED_MEMORY_DIRECTORY if is_writable else "/tmp")
 
 
+def get_runtime_directory(directory: Path, run_id: str) -> Path:
+    """The device and inode numbers separate daemons on one machine, and a run from its copy."""
+    attributes = directory.stat()
+    return get_runtime_root() / f"lighttime-{run_id}-{attributes.st_dev:x}-{attributes.st_ino:x}"
+
+
 def describe_version_owner(runs_directory: Path) -> bytes:
     """Containers can share their shared memory and this path, so the machine's name counts too."""
     return os.fsencode(f"{os.uname().nodename}:{runs_directory}")
@@ -166,13 +172,9 @@ class HostState:
         self.startup_lock_path = self.control_directory / "startup.lock"
         # Held by a writer of the command log of a run directory.
         self.command_lock_path = self.control_directory / "commands.lock"
-        # The device and inode numbers separate daemons on one machine, and a run from its copy.
-        attributes = directory.stat()
-        name = f"lighttime-{run_id}-{attributes.st_dev:x}-{attributes.st_ino:x}"
-        root = get_runtime_root()
-        self.runtime_directory = Path(root, name)
+        self.runtime_directory = get_runtime_directory(directory, run_id)
         # Outlasts `runtime_directory`, until the run is closed or deleted; see `RestoreGuard`.
-        self.version_directory = Path(root, f"{name}-versions")
+        self.version_directory = Path(f"{self.runtime_directory}-versions")
         self.table_path = self.runtime_directory / "status"
         self.mirror_lock = ProcessLock(self.runtime_directory / "mirror.process")
         self.coordinator_lock = ProcessLock(self.runtime_directory / "coordinator.process")
@@ -205,7 +207,7 @@ class HostState:
         return self.log_directory / f"{stem}.log"
 
     def read_assignment(self) -> Assignment | None:
-        return read_record(self.assignment_path, Assignment, migrate_run_record)
+        return read_record(self.assignment_path, Assignment, migrate_run_record, is_shared=True)
 
     def is_essential(self) -> bool:
         assignment = self.read_assignment()

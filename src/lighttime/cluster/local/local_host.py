@@ -221,14 +221,17 @@ class LocalHost:
                 and state.supervisor_lock.get_holder() is None
                 and not state.read_failure()
             ):
-                self._supervisor = self._spare_supervisor or spawn_supervisor()
-                self._spare_supervisor = None
+                self._supervisor = self._take_supervisor()
                 directory = os.fsencode(state.directory.resolve())  # it may be below /proc/self
                 runtime_name = state.runtime_directory.name
                 request = SupervisorRequest(directory, state.run_id, self._key, runtime_name)
                 assert self._supervisor.stdin is not None
                 with contextlib.suppress(BrokenPipeError), self._supervisor.stdin as pipe:
                     pipe.write(msgspec.msgpack.encode(request))
+
+    def _take_supervisor(self) -> subprocess.Popen[bytes]:
+        supervisor, self._spare_supervisor = self._spare_supervisor, None
+        return supervisor or spawn_supervisor()
 
     def record_service(self, epoch: int) -> None:
         write_epoch = partial(self._write_served_epoch, epoch, PHASE_RUNNING)

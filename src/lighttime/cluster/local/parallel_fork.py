@@ -5,6 +5,7 @@ import gc
 import logging
 import mmap
 import os
+import time
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Final, NoReturn
@@ -13,13 +14,27 @@ from lighttime.cluster.local.resources import MIN_TEMPLATE_PROCESS_COUNT
 from lighttime.emulator.heap_template import create_heap_template
 
 _MIN_FORKS_PER_CORE: Final = 16
+_RETRY_INTERVAL_S: Final = 0.1
+_MAX_RETRY_COUNT: Final = 600
 
 _logger: Final = logging.getLogger(__name__)
 
 
+def _fork_with_retries() -> int:
+    """Wait for a limit on tasks or memory to pass, but raise its error after about a minute."""
+    for _ in range(_MAX_RETRY_COUNT):
+        try:
+            return os.fork()
+        except OSError as error:
+            if error.errno not in (errno.EAGAIN, errno.ENOMEM):
+                raise
+        time.sleep(_RETRY_INTERVAL_S)
+    return os.fork()
+
+
 def _fork_parent(main: Callable[[], None]) -> int:
     """Run `main` in a child whose exit status is an error number, and return its pid."""
-    if pid := os.fork():
+    if pid := _fork_with_retries():
         return pid
     error_number = 0
     try:
@@ -46,7 +61,7 @@ def fork_processes(mains: Sequence[Callable[[], NoReturn]]) -> list[int]:
 
     def fork_range(start: int, step: int) -> None:
         for index in range(start, len(mains), step):
-            pids[index] = os.fork() or mains[index]()
+            pids[index] = _fork_with_retries() or mains[index]()
 
     def fork_in_parallel() -> None:
         count = min(len(os.sched_getaffinity(0)), len(mains) // _MIN_FORKS_PER_CORE) or 1

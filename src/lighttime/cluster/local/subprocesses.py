@@ -17,12 +17,14 @@ class SupervisorRequest(msgspec.Struct, frozen=True):
     runtime_name: str  # of `HostState.runtime_directory`, which identifies the directory's inode
 
 
-def spawn_module(module: str, *arguments: str | Path) -> subprocess.Popen[bytes]:
+def spawn_module(
+    module: str, *arguments: str | Path, stdout: int = subprocess.DEVNULL
+) -> subprocess.Popen[bytes]:
     """Start `module` in its own session, with pipes for its input and its error output."""
     return subprocess.Popen(
         [sys.executable, "-P", "-m", module, *arguments],
         stdin=subprocess.PIPE,
-        stdout=subprocess.DEVNULL,
+        stdout=stdout,
         stderr=subprocess.PIPE,
         bufsize=0,
         start_new_session=True,
@@ -31,9 +33,9 @@ def spawn_module(module: str, *arguments: str | Path) -> subprocess.Popen[bytes]
 
 
 def spawn_supervisor() -> subprocess.Popen[bytes]:
-    """Start a supervisor. It warms up, then reads a `SupervisorRequest` from its input."""
+    """Start a supervisor. It warms up, closes its output, and reads a `SupervisorRequest`."""
     read_period_variable()  # raises InputError for a value that the supervisor would inherit
-    return spawn_module("lighttime.cluster.local.supervisor")
+    return spawn_module("lighttime.cluster.local.supervisor", stdout=subprocess.PIPE)
 
 
 def discard_unused_supervisor(supervisor: subprocess.Popen[bytes] | None) -> None:

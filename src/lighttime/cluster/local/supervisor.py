@@ -59,6 +59,7 @@ from lighttime.cluster.local.subprocesses import SupervisorRequest
 from lighttime.cluster.manifest import get_lock_path
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.cluster.placement.witnesses import has_mirror_server
+from lighttime.emulator import heap_template
 from lighttime.emulator.checkpoints.barrier import RollbackRequiredError
 from lighttime.emulator.context import (
     PHASE_CLOSED,
@@ -475,6 +476,9 @@ def _supervise_directory(state: HostState, path: Path, key: bytes | None) -> Non
 if __name__ == "__main__":
     os.chdir("/")
     warm_up()
+    heap_template.warm_up()
     remap_code_to_huge_pages()
+    with open(os.devnull, "wb") as null:
+        os.dup2(null.fileno(), 1)
     if encoded_request := sys.stdin.buffer.read():
         supervise_host(msgspec.msgpack.decode(encoded_request, type=SupervisorRequest))

@@ -27,11 +27,12 @@ from lighttime.emulator.client_protocol import (
     encode_message,
     get_client_socket_path,
 )
+from lighttime.emulator.mirror.protocol import MIRROR_SERVICE
 from lighttime.emulator.relay_heartbeat import HEARTBEAT_INTERVAL_SECONDS, write_relay_heartbeat
 from lighttime.plan.errors import InputError
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError, open_connection
 from lighttime.transport.framing import AuthenticationError, ProtocolError
-from lighttime.transport.gateway import forward_socket, read_route
+from lighttime.transport.gateway import forward_socket, read_route, wait_for_service
 from lighttime.transport.retry_log import RetryLog
 
 _TICK_INTERVAL_S: Final = 0.2
@@ -106,6 +107,7 @@ class HostDaemon:
 
     def _write_heartbeats(self, has_stopped: threading.Event) -> None:
         while not has_stopped.wait(HEARTBEAT_INTERVAL_SECONDS):
+            self._registry.spare_supervisor.discard_expired_process()
             with contextlib.suppress(OSError):
                 for path in (self._registry.directory / "runs").iterdir():
                     if self._registry.has_lease(path.name):
@@ -168,6 +170,8 @@ class HostDaemon:
         if self._registry.is_dormant(run_id):
             raise ConnectionRefusedError("this daemon has not rejoined the run")
         runtime_directory = host.state.runtime_directory
+        if service == MIRROR_SERVICE:  # a refused node would wait for seconds before it retries
+            wait_for_service(runtime_directory, service, host.state.active_path.exists)
         if not host.state.has_runtime_directory():  # raises if it is another user's
             raise FileNotFoundError(f"{runtime_directory} does not exist")
         if not service.startswith(CLIENT_SERVICE_PREFIX):

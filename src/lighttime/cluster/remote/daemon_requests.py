@@ -30,6 +30,7 @@ from lighttime.cluster.local.subprocesses import discard_process, spawn_module
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.commit_extents import CommitExtents
 from lighttime.cluster.placement.epochs import HostInventory
+from lighttime.cluster.placement.layout import HostEntry
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.remote_host import probe_daemons
 from lighttime.cluster.remote.run_registry import RunRegistry
@@ -42,6 +43,7 @@ from lighttime.store.file_io import has_payload_space
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
+_WARM_UP_TIMEOUT_S: Final = 5.0  # no other failover begins meanwhile
 _REQUEST_DECODER: Final = msgspec.msgpack.Decoder(messages.AnyRequest)
 
 
@@ -200,8 +202,7 @@ class RequestServer:
                 host = self._registry.find_run(run_id)
                 return None if host is None else host.ask_voter(voter_request)
             case messages.CheckRejoin(_, hosts):
-                is_connected = not (hosts and probe_daemons(hosts, self._registry.key))
-                return is_connected and _has_disk_space(self._registry.directory)
+                return self._can_rejoin(hosts)
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
@@ -245,6 +246,16 @@ class RequestServer:
             case messages.RemoveRun(run_id):
                 self._remove_run(self._get_run(run_id))
         return None
+
+    def _can_rejoin(self, hosts: list[HostEntry]) -> bool:
+        """A host that joins `hosts` warms up first, because their nodes would wait for it."""
+        registry = self._registry
+        if not _has_disk_space(registry.directory):
+            return False
+        return not hosts or (
+            not probe_daemons(hosts, registry.key)
+            and registry.spare_supervisor.wait_until_ready(_WARM_UP_TIMEOUT_S)
+        )
 
     def _get_run(self, run_id: str) -> VotingHost:
         host = self._registry.find_run(run_id)

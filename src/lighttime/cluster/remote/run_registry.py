@@ -22,12 +22,13 @@ from lighttime.cluster.launch.deployment import (
 )
 from lighttime.cluster.launch.failover import Failover, SiteState
 from lighttime.cluster.launch.voters import Voters
-from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.host_state import get_runtime_directory
 from lighttime.cluster.local.mirroring import (
     list_awaited_hosts,
     reclaim_versions,
     transfer_versions,
 )
+from lighttime.cluster.local.spare_supervisor import SpareSupervisor
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
@@ -97,6 +98,7 @@ class RunRegistry:
         create_directory(self._runs_directory, 0o700)
         reclaim_versions(self._runs_directory)
         self.key = key
+        self.spare_supervisor = SpareSupervisor()
         self._daemon_id = secrets.token_hex(8)
         self._lock = threading.Lock()
         self._closed = threading.Event()
@@ -111,9 +113,10 @@ class RunRegistry:
             host = previous = self._hosts.get(run_id)
             if not (re.fullmatch(RUN_ID_PATTERN, run_id) and path.is_dir()):
                 return host
-            runtime_directory = HostState(path, run_id).runtime_directory
+            runtime_directory = get_runtime_directory(path, run_id)
             if host is None or host.state.runtime_directory != runtime_directory:
-                host = self._hosts[run_id] = VotingHost(path, run_id, self.key)
+                host = VotingHost(path, run_id, self.key, self.spare_supervisor)
+                self._hosts[run_id] = host
                 if previous is not None:
                     transfer_versions(previous.state, host.state)
         if previous is not None and previous is not host:
@@ -220,6 +223,7 @@ class RunRegistry:
         for run_id, failover in list(self._failovers.items()):
             failover.close()
             self._hosts[run_id].kill_processes()
+        self.spare_supervisor.close()
         reclaim_versions(self._runs_directory)
 
     def _maintain_run(self, run_id: str) -> None:
@@ -253,7 +257,6 @@ class RunRegistry:
                     raise
             self._closed.wait(_SUPERVISOR_CHECK_INTERVAL_S)
         failover.close()
-        self._hosts[run_id].keep_spare_supervisor(False)
         _logger.info("run %s: no longer active", run_id)
 
     def _is_serving(self, host: VotingHost, failover: Failover) -> bool:
@@ -265,6 +268,8 @@ class RunRegistry:
             host.revoke_confirmation()
             self._refuse_clients(host)
         if not host.is_confirmed():
+            if host.state.supervisor_lock.get_holder() is None:  # it warms up meanwhile
+                self.spare_supervisor.prepare_process()
             start_time = time.monotonic()
             if not self._confirm_assignment(host):
                 return False
@@ -403,7 +408,8 @@ class RunRegistry:
 
         # A request to a lost host would delay the next epoch until its timeout.
         suspected_names = failover.list_suspected_hosts() & {entry.name for entry in layout.hosts}
-        host.keep_spare_supervisor(bool(suspected_names))
+        if suspected_names or failover.has_returned_hosts():
+            self.spare_supervisor.prepare_process()
         daemons = [RemoteHost(entry, self.key, layout.run_id) for entry in layout.hosts]
         for daemon in daemons:
             if daemon.entry.name in suspected_names:

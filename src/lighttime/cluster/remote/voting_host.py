@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import subprocess
 import threading
 import time
 from functools import partial
@@ -28,7 +29,7 @@ from lighttime.cluster.local.command_log import CommandPublisher
 from lighttime.cluster.local.inventory import get_rollback_path
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
-from lighttime.cluster.local.subprocesses import discard_unused_supervisor, spawn_supervisor
+from lighttime.cluster.local.spare_supervisor import SpareSupervisor
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment, Layout
 from lighttime.cluster.remote.remote_host import RemoteHost
@@ -37,8 +38,11 @@ from lighttime.cluster.remote.remote_host import RemoteHost
 class VotingHost(LocalHost):
     """Starts no process in an epoch that it has not confirmed since it was constructed."""
 
-    def __init__(self, directory: Path, run_id: str, key: bytes) -> None:
+    def __init__(
+        self, directory: Path, run_id: str, key: bytes, spare: SpareSupervisor | None = None
+    ) -> None:
         super().__init__(directory, run_id, key)
+        self._spare = spare or SpareSupervisor()
         self.missing_voters: list[str] = []  # of the last attempt to confirm the epoch
         # Exists while a failover has ended the nodes, so that the daemon can complete it.
         self.standby_path = self.state.control_directory / "standby"
@@ -172,14 +176,8 @@ class VotingHost(LocalHost):
                 self.standby_path.unlink(missing_ok=True)
             self.kill_nodes(epoch)
 
-    def keep_spare_supervisor(self, is_needed: bool) -> None:
-        """A supervisor takes seconds to import its modules, which it can do before a failover."""
-        with self.lock:
-            if is_needed:
-                self._spare_supervisor = self._spare_supervisor or spawn_supervisor()
-            else:
-                discard_unused_supervisor(self._spare_supervisor)
-                self._spare_supervisor = None
+    def _take_supervisor(self) -> subprocess.Popen[bytes]:
+        return self._spare.take_process()
 
     def revoke_confirmation(self) -> None:
         self._confirmed_record = None

@@ -90,7 +90,7 @@ class MirrorClient(SessionClient):
             address: MirrorAddress,
         ) -> contextlib.AbstractContextManager[BlockingConnection]:
             state.verify_files()
-            return self._connect_mirror(address)
+            return self._connect_mirror(address, is_retained=True)
 
         self._closing.clear()
         selection = state.selection
@@ -135,7 +135,11 @@ class MirrorClient(SessionClient):
             self._is_stopping,
         )
         self._report_status(MirrorStatus())
-        links.start_links(context, addresses[:link_count], hosts, self._incomplete_pieces)
+        connections = self._retained_connections
+        links.start_links(
+            context, addresses[:link_count], hosts, self._incomplete_pieces, connections
+        )
+        self._close_retained_connections()
 
     def wait_for_redundancy(self) -> None:
         assert self._links is not None

@@ -95,7 +95,10 @@ class MirrorLink(SessionClient):
         self._store_sequence = 0  # the store has synced the frames up to this one
         self._early_sequence = 0  # of a frame that was sent before that, until `StoreSynced`
 
-    def start_thread(self) -> None:
+    def start_thread(self, connection: BlockingConnection | None = None) -> None:
+        """The first session uses `connection`, on which the node has compared this mirror."""
+        if connection is not None:
+            self._retained_connections[self.address.host] = connection
         self._thread = threading.Thread(target=self._run_sessions, daemon=True)
         self._thread.start()
 

@@ -12,6 +12,7 @@ from lighttime.emulator.mirror.link import LinkContext, MirrorLink
 from lighttime.emulator.mirror.sessions import MirrorAddress
 from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.store.log_format import Frame, Piece
+from lighttime.transport.blocking import BlockingConnection
 
 # Durations are counts of checks, because a deadline would expire while the process is paused.
 CHECK_INTERVAL_SECONDS: Final = 0.25
@@ -59,14 +60,16 @@ class LinkSet:
         addresses: Sequence[MirrorAddress],
         member_hosts: list[str],
         incomplete_pieces: set[Piece],
+        connections: dict[str, BlockingConnection],
     ) -> None:
+        """Each link removes its host's entry from `connections`, and continues that session."""
         self._context = context
         self._watches = [
             _Watch(MirrorLink(address, context, incomplete_pieces), address.host in member_hosts)
             for address in addresses
         ]
         for watch in self._watches:
-            watch.link.start_thread()
+            watch.link.start_thread(connections.pop(watch.link.address.host, None))
         if len(addresses) > 1:
             context.writer.permit_mirror_changes()
             self._thread = threading.Thread(target=self._watch_links, daemon=True)

@@ -24,7 +24,10 @@ class _Message(msgspec.Struct, array_like=True, tag=True):
 
 
 class Open(_Message):
-    """Takes over the mirror of `node`. The reply is `Opened`, `TermRejected` or `Refused`."""
+    """Takes over the mirror of `node`. The reply is `Opened`, `TermRejected` or `Refused`.
+
+    A node repeats it on the same connection after its recovery, with its sequence numbers.
+    """
 
     run_id: str
     node: Offset

@@ -1,15 +1,12 @@
-"""The mirror's end of log mirroring, with one process per connected node."""
+"""The mirror's end of log mirroring, with one thread per connected node."""
 
 import contextlib
 import fcntl
 import logging
 import os
 import secrets
-import select
-import signal
 import socket
 import struct
-import threading
 from collections.abc import Callable
 from itertools import chain
 from pathlib import Path
@@ -21,6 +18,7 @@ from lighttime.emulator.mirror import protocol
 from lighttime.emulator.mirror.ownership import Owner, find_blocking_term
 from lighttime.emulator.mirror.protocol import receive_message, send_message
 from lighttime.emulator.mirror.witness import serve_witness
+from lighttime.emulator.mirror.workers import WorkerPool
 from lighttime.plan.directory_pin import resolve_pinned_paths
 from lighttime.plan.file_system import sync_path
 from lighttime.store import file_io, layout
@@ -35,7 +33,7 @@ from lighttime.store.identity import (
     write_identity,
 )
 from lighttime.store.layout import FileRange
-from lighttime.store.log_format import Frame
+from lighttime.store.log_format import Frame, Piece
 from lighttime.store.pieces import REMOVED
 from lighttime.store.quorum import ReplicaState, confirm_synced_frame, is_rolled_back
 from lighttime.store.replica import (
@@ -46,10 +44,10 @@ from lighttime.store.replica import (
     read_stored_pieces,
 )
 from lighttime.store.restore_guard import RestoreGuard
+from lighttime.store.unsynced_files import forget_files
 from lighttime.store.watermark import Watermark, read_watermark
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError
 from lighttime.transport.gateway import create_service_listener
-from lighttime.transport.sockets import accept_socket
 from lighttime.transport.tls import get_tls_context
 
 _OWNER_MAGIC: Final = b"LTOWNR1\n"
@@ -58,9 +56,6 @@ _DISK_POLL_SECONDS: Final = 0.2
 # A session that waits for space reads nothing, so its node would time out and not learn the cause.
 _DISK_FULL_TIMEOUT_SECONDS: Final = protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS / 4
 _DISCARD_SIZE: Final = 1 << 20
-# More concurrent handshakes would share the cores until all of them time out.
-MAX_HANDSHAKE_COUNT: Final = 8
-_HANDSHAKE_SLOT_TIMEOUT_MS: Final = 1000  # a paused node must not keep its slot
 
 GuardFactory = Callable[[int], RestoreGuard | None]  # by node
 
@@ -81,52 +76,21 @@ def serve_mirrors(
 
     Call this in a dedicated single-threaded process. Its children exit when it is killed.
     """
+
+    def serve_session(stream: socket.socket) -> None:
+        try:
+            _serve_connection(stream, mirror_directory, key, epoch, host, create_guard)
+        except Exception as error:
+            _log_failure(mirror_directory, error)
+
     listener = create_service_listener(socket_directory, protocol.MIRROR_SERVICE)
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel reaps the children
     get_tls_context(key, is_client=False)
     file_io.limit_disk_full_timeout(_DISK_FULL_TIMEOUT_SECONDS)
-    parent_read_fd, parent_write_fd = os.pipe()
-    handshakes: list[int] = []  # a pipe of each child, which closes it after its handshake
-    while True:
-        _wait_for_handshake_slot(handshakes)
-        with accept_socket(listener) as stream:
-            read_fd, handshake_fd = os.pipe()
-            handshakes.append(read_fd)
-            if os.fork():
-                os.close(handshake_fd)
-                continue
-            try:
-                listener.close()
-                os.close(parent_write_fd)
-                threading.Thread(target=_exit_with_parent, args=(parent_read_fd,)).start()
-                _serve_connection(
-                    stream, handshake_fd, mirror_directory, key, epoch, host, create_guard
-                )
-            except Exception as error:
-                _log_failure(mirror_directory, error)
-            finally:
-                os._exit(0)
-
-
-def _wait_for_handshake_slot(handshakes: list[int]) -> None:
-    """Close and remove at least one of `handshakes` if there are `MAX_HANDSHAKE_COUNT`."""
-    if len(handshakes) >= MAX_HANDSHAKE_COUNT:
-        poller = select.poll()
-        for fd in handshakes:
-            poller.register(fd)
-        for fd in [fd for fd, _ in poller.poll(_HANDSHAKE_SLOT_TIMEOUT_MS)] or handshakes[:1]:
-            handshakes.remove(fd)
-            os.close(fd)
-
-
-def _exit_with_parent(parent_read_fd: int) -> None:
-    os.read(parent_read_fd, 1)
-    os._exit(0)
+    WorkerPool(listener, serve_session).serve_connections()
 
 
 def _serve_connection(
     stream: socket.socket,
-    handshake_fd: int,
     directory: Path,
     key: bytes,
     epoch: int,
@@ -134,7 +98,6 @@ def _serve_connection(
     create_guard: GuardFactory,
 ) -> None:
     with contextlib.suppress(PeerClosedError), BlockingConnection(stream, key) as connection:
-        os.close(handshake_fd)
         connection.set_unacknowledged_timeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
         try:
             request = receive_message(connection)
@@ -182,7 +145,7 @@ def _create_error_reply(error: Exception) -> protocol.Message:
 
 
 class _Session:
-    """One connection's access to a node's mirror. The replica stays open until the process exits.
+    """One connection's access to a node's mirror.
 
     The `owner` file names the latest session. Each request is handled under a lock on that file
     and only while it names this session, which fences the sessions of earlier incarnations.
@@ -202,13 +165,17 @@ class _Session:
         self._min_epoch = min_epoch
         file_io.create_entry(directory, file_io.create_directory)
         self._owner_path = directory / "owner"
-        self._owner_fd = file_io.open_or_create_file(self._owner_path)
         self._store_sync_path = directory / layout.STORE_SYNC_NAME
-        self._store_sync = Watermark(self._store_sync_path, is_synced=False)
+        with contextlib.ExitStack() as resources:
+            self._owner_fd = file_io.open_or_create_file(self._owner_path)
+            resources.callback(os.close, self._owner_fd)
+            self._store_sync = Watermark(self._store_sync_path, is_synced=False)
+            resources.pop_all()
         self._owner = b""
         self._identity = ReplicaIdentity("", 0, "", NO_EPOCH)
         self._replica: Replica | None = None
         self._staging: Path | None = None
+        self._damaged_pieces: list[Piece] = []  # when `_replica` was opened
         self._payload_mtime = 0  # after this session's last change of the payload file
         self._is_payload_dirty = False
         self._is_disk_full = False
@@ -242,9 +209,20 @@ class _Session:
                     self._report_disk_status(self._replica)
 
     def close(self) -> None:
-        """Release the lock, which a failed request still holds."""
-        os.close(self._owner_fd)
-        self._store_sync.close()
+        """Close all files, which releases the lock that a failed request still holds."""
+        with contextlib.ExitStack() as resources:
+            resources.callback(os.close, self._owner_fd)
+            resources.callback(self._store_sync.close)
+            resources.callback(self._close_replica)
+            if self._guard is not None:
+                resources.callback(self._guard.close)
+            if self._staging is not None:
+                resources.callback(forget_files, self._staging)
+
+    def _close_replica(self) -> None:
+        replica, self._replica = self._replica, None
+        if replica is not None:
+            replica.close()
 
     def _verify_files(self, replica: Replica) -> None:
         """Raise CorruptStoreError if another process has changed the files, as a restore does.
@@ -277,13 +255,17 @@ class _Session:
             send_message(self._connection, protocol.DiskStatus(full_disk))
 
     def _take_ownership(self, request: protocol.Message) -> bool:
-        """Lock the `owner` file, reply to `request`, and return whether its term was accepted."""
+        """Lock the `owner` file, reply to `request`, and return whether its term was accepted.
+
+        A session that is the owner already has verified its replica, and keeps it open.
+        """
         if not isinstance(request, protocol.Open):
             raise protocol.create_order_error(request)
         fd = self._owner_fd
         if request.is_optional and not file_io.has_payload_space(fd, 0, is_accepted=True):
             raise DiskFullError(f"{file_io.describe_disk(fd)} is full")
         fcntl.flock(fd, fcntl.LOCK_EX)
+        is_open = bool(self._owner) and self._replica is not None
         self._identity = ReplicaIdentity(request.run_id, request.node, request.host, NO_EPOCH)
         self._identity = verify_identity(self._directory, self._identity) or self._identity
         data = bytearray(_OWNER.size)
@@ -293,7 +275,7 @@ class _Session:
         candidate = Owner(request.epoch, request.term, request.nonce)
         term = find_blocking_term(candidate, owner, History(), self._min_epoch)
         if term is None:
-            history = self._open_replica()
+            history = self._get_verified_history() if is_open else self._open_replica()
             term = find_blocking_term(candidate, owner, history, self._min_epoch)
         if term is not None:
             send_message(self._connection, protocol.TermRejected(term))
@@ -302,17 +284,16 @@ class _Session:
         history = confirm_synced_frame(history, self._identity.host, frame)
         state = ReplicaState(history, self._identity.epoch, self._identity.host)
         state = self._inspect_state(state, request)
-        self._owner = _OWNER.pack(_OWNER_MAGIC, *candidate, secrets.randbits(64))
-        file_io.write_range(self._owner_fd, 0, self._owner)
-        file_io.sync_file(self._owner_fd)
+        if not (self._owner and candidate == owner):
+            self._owner = _OWNER.pack(_OWNER_MAGIC, *candidate, secrets.randbits(64))
+            file_io.write_range(self._owner_fd, 0, self._owner)
+            file_io.sync_file(self._owner_fd)
         if magic != _OWNER_MAGIC:
             sync_path(self._directory)
-        damaged_pieces = []
-        if self._replica is not None:
-            self._record_payload_mtime(self._replica)
-            damaged_pieces = self._replica.find_damaged_pieces()
+        if not is_open:
+            self._damaged_pieces = self._find_damaged_pieces()
         self._identity = msgspec.structs.replace(self._identity, host=request.host)
-        send_message(self._connection, protocol.Opened(state, damaged_pieces))
+        send_message(self._connection, protocol.Opened(state, self._damaged_pieces))
         return True
 
     def _inspect_state(self, state: ReplicaState, request: protocol.Open) -> ReplicaState:
@@ -329,10 +310,19 @@ class _Session:
         self._min_version = self._guard.read_version() or (request.term, request.sequence)
         return state
 
+    def _find_damaged_pieces(self) -> list[Piece]:
+        if self._replica is None:
+            return []
+        self._record_payload_mtime(self._replica)
+        return self._replica.find_damaged_pieces()
+
+    def _get_verified_history(self) -> History:
+        assert self._replica is not None
+        self._verify_files(self._replica)
+        return self._replica.get_history()
+
     def _open_replica(self) -> History:
-        if self._replica is not None:
-            self._replica.close()
-            self._replica = None
+        self._close_replica()
         try:
             self._replica = open_replica(self._directory, self._report_progress)
         except CorruptStoreError as error:
@@ -379,6 +369,8 @@ class _Session:
                 for sequence, frame in enumerate(frames, replica.version.sequence + 1)
             ):
                 self._append_frames(replica, frames, is_synced)
+            case protocol.Open():
+                self._take_ownership(request)
             case protocol.StoreSynced() if replica:
                 self._acknowledge_frames(replica)
             case FileRange() if staging:
@@ -391,8 +383,7 @@ class _Session:
             case protocol.BeginCopy():
                 self._staging = layout.create_staging_directory(self._directory)
             case protocol.EndCopy() if staging:
-                if replica:
-                    replica.close()
+                self._close_replica()
                 self._replica = install_replica(staging, self._report_progress)
                 self._record_payload_mtime(self._replica)
                 self._staging = None

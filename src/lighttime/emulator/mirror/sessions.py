@@ -64,6 +64,8 @@ class SessionClient:
         self._thread: threading.Thread | None = None
         self._connection: BlockingConnection | None = None
         self._connection_lock = threading.Lock()  # orders `close` with changes of `_connection`
+        # By host: an idle connection, whose session has the replica open already.
+        self._retained_connections: dict[str, BlockingConnection] = {}
 
     def request_close(self) -> None:
         with self._connection_lock:
@@ -76,6 +78,7 @@ class SessionClient:
         if self._thread is not None:
             self._thread.join()
             self._thread = None
+        self._close_retained_connections()
 
     def _retry_session(
         self, address: MirrorAddress, run_session: Session, connect: Connector
@@ -127,17 +130,26 @@ class SessionClient:
         self._retry_log.record_success()
         self._report_error("")
 
-    @contextlib.contextmanager
-    def _open_connection(self, address: MirrorAddress) -> Iterator[BlockingConnection]:
+    def _open_connection(self, address: MirrorAddress) -> BlockingConnection:
         timeout = _CONNECT_TIMEOUT_SECONDS + address.mirror_count / _MIN_SESSIONS_PER_SECOND
-        with open_connection(address.gateway, self._key, timeout, self._route) as connection:
-            connection.set_unacknowledged_timeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
-            yield connection
+        connection = open_connection(address.gateway, self._key, timeout, self._route)
+        connection.set_unacknowledged_timeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
+        return connection
 
     @contextlib.contextmanager
-    def _connect_mirror(self, address: MirrorAddress) -> Iterator[BlockingConnection]:
-        """Open the connection on which frames are sent, and which `close` shuts down."""
-        with self._open_connection(address) as connection:
+    def _connect_mirror(
+        self, address: MirrorAddress, *, is_retained: bool = False
+    ) -> Iterator[BlockingConnection]:
+        """Open the connection on which frames are sent, and which `close` shuts down.
+
+        With `is_retained`, it stays open in `_retained_connections` unless the block raises.
+        """
+        with contextlib.ExitStack() as resources:
+            connection = self._retained_connections.pop(address.host, None)
+            if connection is not None and connection.wait_until_readable(0):  # it has ended
+                connection.close()
+                connection = None
+            connection = resources.enter_context(connection or self._open_connection(address))
             with self._connection_lock:
                 self._connection = connection
                 if self._closing.is_set():
@@ -147,6 +159,13 @@ class SessionClient:
             finally:
                 with self._connection_lock:
                     self._connection = None
+            if is_retained:
+                resources.pop_all()
+                self._retained_connections[address.host] = connection
+
+    def _close_retained_connections(self) -> None:
+        while self._retained_connections:
+            self._retained_connections.popitem()[1].close()
 
 
 def check_reply(message: protocol.Message, expected_type: type[_Reply]) -> _Reply:

@@ -27,11 +27,14 @@ from lighttime.transport.blocking import BlockingConnection
 class _WitnessFile:
     """One session's access to a witness's watermark. Another session may change it too."""
 
-    def __init__(self, path: Path, host: str) -> None:
+    def __init__(self, path: Path, host: str, resources: contextlib.ExitStack) -> None:
         self._path = path
         self._witness_name = f"host {host}"
-        self._watermark = Watermark(path, is_synced=True)
-        self._lock_fd = os.open(path, os.O_RDWR)  # both stay open until the process exits
+        self._watermark = resources.enter_context(
+            contextlib.closing(Watermark(path, is_synced=True))
+        )
+        self._lock_fd = os.open(path, os.O_RDWR)
+        resources.callback(os.close, self._lock_fd)
         self._synced_frame: FrameId | None = None  # a killed session may have left it unsynced
 
     def record_history(self, history: History) -> FrameId:
@@ -52,11 +55,16 @@ class _WitnessFile:
 def serve_witness(
     connection: BlockingConnection, directory: Path, request: protocol.OpenWitness, min_epoch: int
 ) -> NoReturn:
-    """Handle the requests of one session, in a process of the mirror server, until one fails."""
+    """Handle the requests of one session, in a thread of the mirror server, until one fails."""
     check_epoch(request.epoch, min_epoch)
     path = get_witness_path(directory, request.node, request.first_epoch)
-    file = _WitnessFile(path, request.host)
-    send_message(connection, protocol.Witnessed(read_watermark(path)))
+    with contextlib.ExitStack() as resources:
+        file = _WitnessFile(path, request.host, resources)
+        send_message(connection, protocol.Witnessed(read_watermark(path)))
+        _record_histories(connection, file)
+
+
+def _record_histories(connection: BlockingConnection, file: _WitnessFile) -> NoReturn:
     while True:
         message = receive_message(connection)
         while connection.wait_until_readable(0):  # the last history includes the earlier ones
