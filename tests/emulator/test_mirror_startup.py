@@ -152,6 +152,17 @@ def test_ended_sessions_leave_no_descriptor_in_their_worker(host, tmp_path):
         wait_until(lambda: count_descriptors(pids) == expected_count, "the files are closed")
 
 
+def test_failed_sync_ends_only_its_own_session(host, tmp_path):
+    with ExitStack() as resources:
+        stores = [open_store(resources, host, node) for node in range(4)]
+        pids = list_child_pids(host.server.pid)
+        failure_path = tmp_path / f"sync-{(host.directory / '0/current/log-0').stat().st_ino}"
+        failure_path.touch()
+        commit_record(stores[0])
+        assert not failure_path.exists()
+        assert list_child_pids(host.server.pid) == pids
+
+
 def test_nodes_of_a_killed_worker_reconnect(host):
     with ExitStack() as resources:
         stores = [open_store(resources, host, node) for node in range(4)]

@@ -31,6 +31,7 @@ _FALLOC_FL_PUNCH_HOLE: Final = 2
 
 _logger: Final = logging.getLogger(__name__)
 _max_timeout_seconds = math.inf
+_has_independent_threads = False
 _full_disk_observers: Final[list[Callable[[str], None]]] = []
 _libc: Final = ctypes.CDLL(None)
 _libc.sync_file_range.argtypes = [ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint]
@@ -62,6 +63,12 @@ def limit_disk_full_timeout(seconds: float) -> None:
     """Make this process wait at most `seconds` for free space."""
     global _max_timeout_seconds
     _max_timeout_seconds = seconds
+
+
+def limit_sync_failures_to_threads() -> None:
+    """Make `sync_file` raise SystemExit, in a process whose threads share no open files."""
+    global _has_independent_threads
+    _has_independent_threads = True
 
 
 def observe_full_disks(observer: Callable[[str], None]) -> None:
@@ -204,6 +211,8 @@ def sync_file(fd: int) -> None:
             # The kernel marked the unwritten pages clean. Recovery must not read them.
             os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
         finally:
+            if _has_independent_threads:
+                raise SystemExit(os.EX_IOERR)
             os._exit(os.EX_IOERR)
 
 

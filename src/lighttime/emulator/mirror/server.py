@@ -86,6 +86,7 @@ def serve_mirrors(
     listener = create_service_listener(socket_directory, protocol.MIRROR_SERVICE)
     get_tls_context(key, is_client=False)
     file_io.limit_disk_full_timeout(_DISK_FULL_TIMEOUT_SECONDS)
+    file_io.limit_sync_failures_to_threads()
     WorkerPool(listener, serve_session).serve_connections()
 
 
