@@ -1,5 +1,7 @@
 """What a paced node stores about its frames, and repeats to a restarted receiver."""
 
+from collections import Counter
+from dataclasses import replace
 from random import Random
 
 import pytest
@@ -9,11 +11,13 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.sync.frame_codec import FRAME_FORMAT
 from lighttime.emulator.sync.frame_message import HEADER_SIZE, OutboundMessage
+from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
+from lighttime.scenario.run_config import Crash
 from lighttime.store.memory import MemoryStore
 from tests.emulator.test_frame_codec import make_frames
 from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
-from verification.fault_simulation import acknowledge_frames, check_seed
+from verification.fault_simulation import acknowledge_frames, check_seed, read_rows
 
 BUNDLE_COUNT = 100
 SENDER, RECEIVER = 0, 1
@@ -59,6 +63,48 @@ def test_restart_loses_no_bundle_even_inside_a_block(nodes, time_s):
     for node in nodes:
         kill_node(simulation, node)
     assert count_delivered(simulation) == BUNDLE_COUNT
+
+
+def run_full_pass(loss, bundle_count, killed_nodes, time_s, crashes=()):
+    """Return the delivered count, and the data bytes by use, of a pass with room for 148 MB."""
+    contacts = make_bidirectional_contacts("a", "b", 0, 2000, 6e5, 600, loss)
+    flow = make_flow("a", "b", size=1_000_000, count=bundle_count, interval=0.01)
+    run_config = replace(make_run_config(contacts, [flow], end=4000), crashes=list(crashes))
+    simulation = Simulation(run_config, [MemoryStore(), MemoryStore()])
+    for node in simulation.nodes:
+        node.start_frame_history(0)
+    commit_nodes(simulation, time_s)
+    for node in killed_nodes:
+        kill_node(simulation, node)
+    delivered_count = count_delivered(simulation)
+    rows = read_rows(simulation.stores[SENDER])
+    fields = schema.FIELDS[schema.TRANSMIT]
+    sizes = Counter()
+    for row in rows[rows[:, 1] == schema.TRANSMIT, 2:]:
+        sizes[row[fields.index("use")]] += row[fields.index("data_size")]
+    return delivered_count, sizes
+
+
+@pytest.mark.parametrize("nodes", [[SENDER], [SENDER, RECEIVER], [SENDER, SENDER]])
+@pytest.mark.parametrize("time_s", [200, 900, 1150])
+def test_restarted_sender_spends_no_airtime_on_its_blocks_in_flight(nodes, time_s):
+    assert run_full_pass(0, 135, nodes, time_s)[0] == 135
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/open-resend-after-lazy-release.md")
+def test_restarted_sender_continues_the_blocks_that_follow_an_uncommitted_release():
+    assert run_full_pass(0, 135, [SENDER], 1500)[0] == 135
+
+
+def test_restarted_sender_repairs_the_blocks_of_its_previous_incarnation():
+    delivered_count, sizes = run_full_pass(1e-3, 20, [SENDER], 500)
+    assert delivered_count == 20 and sizes[schema.USE_REPAIR] > 0
+    assert sizes[schema.USE_FIRST] + sizes[schema.USE_CUSTODY_RESEND] < 21_000_000
+
+
+def test_scripted_crash_still_ends_the_transfers():
+    _, sizes = run_full_pass(0, 20, [], 100, [Crash(SENDER, 500 * SECOND, SECOND)])
+    assert sizes[schema.USE_FIRST] + sizes[schema.USE_CUSTODY_RESEND] >= 40_000_000
 
 
 def test_acknowledged_frames_leave_the_store():

@@ -119,7 +119,7 @@ class FrameHistory:
     def record_reception(self, frame: Frame) -> None:
         if frame.time > self.start_time and not self.is_processed(frame):
             cursor = self._cursors[frame.link] = (frame.time, frame.end)
-            self._journal.set_cursor(f"{_CURSOR_PREFIX}{frame.link}", cursor)
+            self._journal.set_lazy_value(f"{_CURSOR_PREFIX}{frame.link}", cursor)
 
     def is_processed(self, frame: Frame) -> bool:
         cursor = self._cursors.get(frame.link)
@@ -130,8 +130,9 @@ class FrameHistory:
 
     def take_written_cursors(self) -> Cursors:
         """Return the cursors that store commits have advanced since the last call."""
-        written, self._journal.written_cursors = self._journal.written_cursors, {}
-        return {int(name[len(_CURSOR_PREFIX) :]): cursor for name, cursor in written.items()}
+        written, self._journal.written_lazy_values = self._journal.written_lazy_values, {}
+        names = [name for name in written if name.startswith(_CURSOR_PREFIX)]
+        return {int(name[len(_CURSOR_PREFIX) :]): written[name] for name in names}
 
     def discard_processed(
         self, peer: int, cursors: Cursors, is_open: Callable[[int], bool]

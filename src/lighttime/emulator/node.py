@@ -174,6 +174,7 @@ class EmulatedNode(ChannelOutput):
         """Store what a restarted node needs to get the frames after `start_time` again."""
         if self.frame_history is None:  # a checkpoint has it
             self.frame_history = FrameHistory(self._journal, self.payloads, start_time)
+            self.context.transfer_record_time = start_time
 
     def select_records(self, kind_mask: int) -> None:
         """Omit the ledger records that `kind_mask` lacks, and the store records that are not read.
@@ -348,6 +349,8 @@ class EmulatedNode(ChannelOutput):
         context = Context(
             time, plan, settings, self.index, incarnation, self._ledger, self.payloads
         )
+        if self.frame_history is not None:
+            context.transfer_record_time = self.frame_history.start_time
         context.detects_silence = timeline.run_config.session_contacts is None
         tables = revision.routing_tables
         agent = Agent(
@@ -451,7 +454,8 @@ class EmulatedNode(ChannelOutput):
             self._ledger.record_restart(self.now, self.context.incarnation, self._is_successor)
         journal.request_sync()
         if self._backlog is not None:
-            self.agent.recover_bundles(self._backlog, self.payloads.index.restore_location)
+            restore_location = self.payloads.index.restore_location
+            self.agent.recover_bundles(self._backlog, restore_location, not was_down)
             self._backlog = None
         if was_down:
             self._traffic.refuse_downtime(self.now)

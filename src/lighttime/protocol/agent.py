@@ -28,6 +28,7 @@ from lighttime.protocol.custody.holdings import (
 )
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Location
+from lighttime.protocol.custody.transfer_records import delete_transfer, read_transfers
 from lighttime.protocol.custody.unreadable import UnreadableBundles
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.expiry import Expiry
@@ -89,9 +90,16 @@ class Agent:
         self._last_neighbor: Neighbor | None = None
 
     def recover_bundles(
-        self, table: BacklogTable, restore_location: Callable[[Location], None]
+        self,
+        table: BacklogTable,
+        restore_location: Callable[[Location], None],
+        resumes_transfers: bool = False,
     ) -> None:
+        """A scripted crash ends all transfers, so `resumes_transfers` is for other restarts."""
         ranges = [self.custodian.recover_range(hold) for hold in table.other_holds]
+        if self._resume_transfers(resumes_transfers):
+            holdings = dict.fromkeys([found.holding for found in ranges])
+            ranges = [found for item in holdings for found in item.ranges if found.owner is None]
         placeholders: list[BundleRange] = []
         if len(table.rows):
             by_deadline = self.forwarder.router.orders_by_deadline
@@ -113,6 +121,14 @@ class Agent:
                 self.delivery.queue_submission(bundle_range)
             else:
                 self.forwarder.submit_range(bundle_range, QUEUED_RECOVERED)
+
+    def _resume_transfers(self, is_enabled: bool) -> bool:
+        """Continue or delete each `TransferRecord`. Return whether ranges may have been split."""
+        records = read_transfers(self.journal)
+        for record in records:
+            if not (is_enabled and self._get_neighbor(record.peer).resume_transfer(record)):
+                delete_transfer(self.journal, record.session)
+        return is_enabled and len(records) > 0
 
     def schedule_dispatch(self, time: int, reason: int) -> RangeList:
         """Return an empty list whose ranges are dispatched at plan time `time`."""

@@ -4,6 +4,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from lighttime.ledger.writer import LedgerWriter
+from lighttime.plan.constants import NEVER
 from lighttime.plan.model import Plan
 from lighttime.plan.priority_changes import PriorityTable
 from lighttime.plan.settings import Settings
@@ -35,6 +36,8 @@ class Context(Scheduler):
         self.payloads = payloads
         self.block_growth_divisor = 0  # see BLOCK_GROWTH_TABLE; with 0, blocks do not grow
         self.detects_silence = True  # False in a trial for ION, which sends to a silent neighbor
+        # In a paced run, a transfer that is open after this time gets a `TransferRecord`.
+        self.transfer_record_time: int = NEVER
         self.priority_changes: PriorityTable | None = None
         self.due_peers = vec[i64]()  # the neighbors whose links need service
         self._first_event: Event | None = None

@@ -18,6 +18,7 @@ from lighttime.protocol.custody.storage_status import (
     decode_status,
     encode_status,
 )
+from lighttime.protocol.custody.transfer_records import TransferRecord
 from lighttime.protocol.custody.transfers import Transfer, TransferTable
 from lighttime.protocol.interruption import InterruptionMonitor
 from lighttime.protocol.link_scheduler import LinkScheduler, serve_parallel_links
@@ -29,6 +30,7 @@ from lighttime.protocol.ltp.events import (
     ExportCompleted,
     ExportEvent,
     ExportRadiated,
+    ExportResumable,
     ImportEnded,
     ImportOpened,
     ImportRefused,
@@ -66,7 +68,9 @@ class Neighbor:
             span, custodian.budget, services.division, services.advertisers, self.signals
         )
         self.back_pressure = BackPressure(span, custodian, forwarder, self.signals)
-        self.transfers = TransferTable(span, custodian, forwarder, self.signals, self.back_pressure)
+        self.transfers = TransferTable(
+            span, custodian, services.journal, forwarder, self.signals, self.back_pressure
+        )
         self._aggregator = aggregator = Aggregator(
             span, self.hop, self.back_pressure, forwarder.router.orders_by_deadline
         )
@@ -125,6 +129,12 @@ class Neighbor:
             elif isinstance(owner, SignalExport):
                 owner.handle_event(event)
 
+    def resume_transfer(self, record: TransferRecord) -> bool:
+        is_resumed = self.transfers.resume_transfer(record)
+        if is_resumed:
+            self._interruptions.watch_contact()
+        return is_resumed
+
     def handle_queue_change(self) -> None:
         self.span.request_service()
         if self.hop.queues:
@@ -178,6 +188,8 @@ class Neighbor:
         elif isinstance(event, ExportCompleted):
             transfer.handle_completed(event.arrival)
             self._interruptions.handle_session_end()
+        elif isinstance(event, ExportResumable):
+            transfer.store_record(event.departure)
         elif isinstance(event, ExportCancelled):
             transfer.handle_cancelled(event.reason)
             self._interruptions.handle_session_end()

@@ -25,10 +25,10 @@ class Journal:
         # The bytes of `writer` and the changed values up to the last commit point.
         self._committed_size = 0
         self.committed_values: Values = {}
-        # The changes of `set_cursor`: since the last commit point, up to it, and in store commits.
-        self._uncommitted_cursors: Values = {}
-        self._committed_cursors: Values = {}
-        self.written_cursors: Values = {}
+        # The lazy values since the last commit point, up to it, and in store commits.
+        self._uncommitted_lazy_values: Values = {}
+        self._committed_lazy_values: Values = {}
+        self.written_lazy_values: Values = {}
         self.needs_commit = False
         # No output of this or a later event may leave the process before the commit is synced.
         self.needs_sync = False
@@ -53,9 +53,12 @@ class Journal:
             del self.values[name]
         self.committed_values[name] = numbers
 
-    def set_cursor(self, name: str, numbers: tuple[int, ...]) -> None:
-        """Store a value in the commit that has the ledger rows so far. It is no record."""
-        self._uncommitted_cursors[name] = numbers
+    def set_lazy_value(self, name: str, numbers: tuple[int, ...]) -> None:
+        """As `set_value`, but the change needs no commit point unless an earlier record does.
+
+        It reaches `values` with the store commit that has the ledger rows so far.
+        """
+        self._uncommitted_lazy_values[name] = numbers
 
     def get_counter(self, name: str) -> int:
         return self.values.get(name, (0,))[0]
@@ -114,7 +117,7 @@ class Journal:
         if self._uncommitted_values:
             self.committed_values.update(self._uncommitted_values)
             self._uncommitted_values.clear()
-        self._commit_cursors()
+        self._commit_lazy_values()
         self.uncommitted_count = 0
         self.needs_commit = False
         self.needs_sync = False
@@ -130,11 +133,9 @@ class Journal:
     def take_commit(self, time: int, max_lag: int, confirmed_time: int) -> bytes:
         """Remove and encode the changes up to the last commit point."""
         if not self.uncommitted_count:
-            self._commit_cursors()
-        if self._committed_cursors:
-            for values in (self.values, self.committed_values, self.written_cursors):
-                values.update(self._committed_cursors)
-            self._committed_cursors.clear()
+            self._commit_lazy_values()
+        if self._committed_lazy_values:
+            self._write_lazy_values()
         commit = self.writer.take_commit(
             self._committed_size, self.committed_values, time, max_lag, confirmed_time
         )
@@ -142,7 +143,14 @@ class Journal:
         self.committed_values = {}
         return commit
 
-    def _commit_cursors(self) -> None:
-        if self._uncommitted_cursors:
-            self._committed_cursors.update(self._uncommitted_cursors)
-            self._uncommitted_cursors.clear()
+    def _write_lazy_values(self) -> None:
+        for name, numbers in self._committed_lazy_values.items():
+            if numbers or name in self.values:
+                self.set_committed_value(name, numbers)
+        self.written_lazy_values.update(self._committed_lazy_values)
+        self._committed_lazy_values.clear()
+
+    def _commit_lazy_values(self) -> None:
+        if self._uncommitted_lazy_values:
+            self._committed_lazy_values.update(self._uncommitted_lazy_values)
+            self._uncommitted_lazy_values.clear()

@@ -21,14 +21,20 @@ from lighttime.ledger.schema import (
 )
 from lighttime.plan.constants import DAY, EXPEDITED, MINUTE, NEVER
 from lighttime.protocol.bp.block import Block, Entry, SignalBundle
-from lighttime.protocol.bp.block_offsets import find_intact_bundles
+from lighttime.protocol.bp.block_offsets import count_bundles, find_intact_bundles
 from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, get_trailer_size
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
+from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.overtaking import ExpeditedTransfers
 from lighttime.protocol.custody.signaling import SignalAggregator
+from lighttime.protocol.custody.transfer_records import (
+    TransferRecord,
+    delete_transfer,
+    store_transfer,
+)
 from lighttime.protocol.forwarding.forwarder import Forwarder
 from lighttime.protocol.ltp.events import (
     ExportEvent,
@@ -42,6 +48,7 @@ from lighttime.protocol.range_vectors import (
     create_range,
     intersect_range,
     subtract_ranges,
+    unite_ranges,
 )
 from lighttime.protocol.timers import Timer
 
@@ -85,12 +92,12 @@ class Transfer(Timer):
     Its timer is the custody timer.
     """
 
-    def __init__(self, table: TransferTable, custody_id: int) -> None:
+    def __init__(self, table: TransferTable, custody_id: int, session: int) -> None:
         super().__init__()
         self._table = table
         self.custody_id = custody_id
         self.start_time = table.context.now
-        self.session = table.context.allocate_session()
+        self.session = session
         self.ranges = RangeList(STATE_UNCONFIRMED, table.peer)
         self.export: ExportSession | None = None
         self._sent: list[SentRange] = []
@@ -101,6 +108,7 @@ class Transfer(Timer):
         self.query_count = 0
         self._omission_time = 0  # of the latest signal whose scope has the unsignalled bundles
         self._is_reported = False  # an LTP report has confirmed the unsignalled bundles
+        self._has_record = False  # the journal has its `TransferRecord`
         self.is_abandoned = False
         self.is_closed = False
 
@@ -176,6 +184,52 @@ class Transfer(Timer):
             deadline = table.signals.find_signal_deadline(self.start_time)
             self.export.is_unconfirmable = deadline >= NEVER
         self.export.start(use)
+
+    def store_record(self, departure: int) -> None:
+        """Let a later incarnation continue. It resends expedited bundles, which hold back bulk."""
+        export, table = self.export, self._table
+        if export is None or self.is_abandoned or not self._is_in_flight:
+            return
+        if self._sent[0].holding.priority != EXPEDITED:
+            self._has_record = True
+            key, arrival = min(export.key, NEVER), export.get_arrival()
+            record = TransferRecord(table.peer, self.session, key, departure, arrival, export.block)
+            store_transfer(table.journal, record)
+
+    def resume(self, record: TransferRecord, sent_ranges: list[SentRange]) -> None:
+        """Continue `record`. `sent_ranges` has its bundles that the node still holds, unrouted."""
+        table, block = self._table, record.block
+        self._has_record = True
+        self.start_time, self._sent = record.departure, sent_ranges
+        charge = count = 0
+        for sent in sent_ranges:
+            identifiers = create_range(sent.first_id, sent.end_id)
+            self._unsignalled = unite_ranges(self._unsignalled, identifiers)
+            sent_charge = sent.holding.measure_charge(sent.first, sent.count)
+            table.back_pressure.credit.add_in_flight(sent.holding.traffic_class, sent_charge)
+            charge += sent_charge
+            count += sent.count
+            for bundle_range in self._select_ranges(sent):
+                bundle_range.has_fallback = True
+                bundle_range.attempt += 1
+                bundle_range.move_to(self.ranges)
+        head = sent_ranges[0].holding
+        if count == count_bundles(block) and table.span.can_answer(record.departure - 1):
+            exports, key, mask = table.span.exports, record.key, head.link_mask
+            self.export = ExportSession(
+                exports, self.session, block, head.priority, key, charge, mask, self
+            )
+            self.export.resume(record.departure, record.arrival)
+        else:  # a repair needs all payloads, so the signal decides what is resent
+            self._arrival = record.arrival
+            table.context.set_timer(self, table.context.now + table.signal_delay + MINUTE)
+        if (deadline := table.span.policy.find_custody_deadline(record.departure)) < NEVER:
+            self.start_fixed_timer(max(deadline, table.context.now))
+
+    def _delete_record(self) -> None:
+        if self._has_record:
+            self._has_record = False
+            delete_transfer(self._table.journal, self.session)
 
     def _find_second_repair_arrival(self) -> int:
         round_trip = self._table.span.round_trip
@@ -392,6 +446,7 @@ class Transfer(Timer):
     def _abandon(self, reason: int) -> None:
         table = self._table
         self.is_abandoned = True
+        self._delete_record()
         self._end_flight(self._unsignalled)
         self._is_in_flight = False
         table.expedited.close_transfer(self.session)
@@ -415,6 +470,7 @@ class Transfer(Timer):
             self._end_flight(self._unsignalled)
             self._unsignalled = NO_RANGES
         self.is_abandoned = self.is_closed = True
+        self._delete_record()
         self._table.expedited.close_transfer(self.session)
         self.cancel()
         self._table.remove_transfer(self)
@@ -449,6 +505,7 @@ class TransferTable:
         self,
         span: Span,
         custodian: Custodian,
+        journal: Journal,
         forwarder: Forwarder,
         signals: SignalAggregator,
         back_pressure: BackPressure,
@@ -457,6 +514,7 @@ class TransferTable:
         self.peer = span.peer
         self.context = span.context
         self.custodian = custodian
+        self.journal = journal
         self.forwarder = forwarder
         self.signals = signals
         self.back_pressure = back_pressure
@@ -476,11 +534,34 @@ class TransferTable:
 
         Unless `needs_storage`, the peer accepts only duplicates among them.
         """
-        transfer = Transfer(self, self._next_custody_id)
+        transfer = Transfer(self, self._next_custody_id, self.context.allocate_session())
         self.transfers.append(transfer)
         for bundle_range in ranges:
             self._next_custody_id += bundle_range.count
         transfer.start(ranges, key, deadline, needs_storage)
+
+    def resume_transfer(self, record: TransferRecord) -> bool:
+        """Continue a transfer of an earlier incarnation, unless none of its bundles is left.
+
+        The calls precede `start_transfer` and all routing, and have ascending sessions.
+        """
+        sent_ranges: list[SentRange] = []
+        custody_id: int = record.block.custody_id
+        for entry in record.block.entries:
+            holding = self.custodian.holdings.get(entry.packed_header)
+            end = entry.first + entry.count
+            for found in [] if holding is None else holding.select_ranges(entry.first, end):
+                if found.owner is None and found.depth + 1 == entry.depth:
+                    first_id = custody_id + found.first - entry.first
+                    end_id = first_id + found.count
+                    sent = SentRange(found.holding, found.first, entry.depth, first_id, end_id)
+                    sent_ranges.append(sent)
+            custody_id += entry.count
+        if sent_ranges:
+            self.transfers.append(Transfer(self, record.block.custody_id, record.session))
+            self.transfers[-1].resume(record, sent_ranges)
+            self.signals.first_open_id = self.transfers[0].custody_id
+        return len(sent_ranges) > 0
 
     def remove_transfer(self, transfer: Transfer) -> None:
         self._closed_count += 1

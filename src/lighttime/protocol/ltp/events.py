@@ -30,6 +30,14 @@ class ExportRadiated(ExportEvent):
         self.custody_deadline = custody_deadline
 
 
+class ExportResumable(ExportEvent):
+    """The block has left on a long-delay link, and only a report can cause a further segment."""
+
+    def __init__(self, peer: int, owner: object, departure: int) -> None:
+        super().__init__(peer, owner)
+        self.departure = departure
+
+
 @mypyc_attr(free_list_len=1)
 class RepairQueued(ExportEvent):
     """A report has listed missing data, which is now queued."""

@@ -34,6 +34,7 @@ from lighttime.protocol.ltp.events import (
     ExportCompleted,
     ExportEvent,
     ExportRadiated,
+    ExportResumable,
     RepairQueued,
 )
 from lighttime.protocol.ltp.hop import Hop
@@ -68,6 +69,7 @@ MAX_REPEATING_SESSIONS: Final = 128
 # After every other block, and before the key of an empty queue. Each repetition adds 1.
 REPETITION_KEY: Final = 4 * NEVER - 2 - MAX_REPETITIONS
 _REPAIR_ROUND_COUNT: Final = 3  # round trips that a repair leaves before the last timely pass ends
+_RESUMED_SERIAL_STEP: Final = 1 << 20  # exceeds the checkpoints of a session in one incarnation
 _MAX_REPAIR_PASS_COUNT: Final = 4  # that are examined
 
 
@@ -259,6 +261,17 @@ class ExportSession(DataSender):
             self.queue_data(create_range(red_length, self._length), use, tail, False)
         self._initial_count = len(self.pending)
 
+    def resume(self, departure: int, arrival: int) -> None:
+        """Await the report of a block that an earlier incarnation has radiated by `departure`."""
+        context = self.hop.context
+        self._table.add_session(self)
+        context.payloads.open_export(self.session, self.block)
+        self._serial += _RESUMED_SERIAL_STEP * context.incarnation
+        self.has_long_delay = True
+        self.record_arrival(arrival)
+        deadline = self.hop.round_trip.find_reply_deadline(departure - 1)
+        context.set_timer(self, max(deadline, context.now + INACTIVITY_TIMEOUT))
+
     def get_arrival(self) -> int:
         """Return when the segments that have left reach the peer."""
         return self._planned_arrival + self.hop.round_trip.outbound.excess_delay
@@ -366,6 +379,8 @@ class ExportSession(DataSender):
                         self._emit_event(ExportRadiated(self.hop.peer, self._owner, deadline))
                     if (self.has_deadline or self._may_repeat()) and not is_finished:
                         self._start_early_repair(departure, arrival)
+                    if self.has_long_delay and self._is_resumable(departure, arrival, is_finished):
+                        self._emit_event(ExportResumable(self.hop.peer, self._owner, departure))
         if self.pending:
             self.hop.queue.add_sender(self, True)
             return
@@ -456,6 +471,16 @@ class ExportSession(DataSender):
     def _emit_event(self, event: ExportEvent) -> None:
         if event.owner is not None:
             self.hop.context.emit_event(event)
+
+    def _is_resumable(self, departure: int, arrival: int, is_finished: bool) -> bool:
+        """Return False for a block that is repeated, which a resend after a restart replaces."""
+        if 2 * arrival - departure <= self.hop.context.transfer_record_time:
+            return False
+        if self._early_repair is not None or self._red_length < self._length:
+            return False
+        is_repeated = is_finished and self._needs_repetitions(departure, arrival)
+        loss = max(self._max_loss, self.hop.round_trip.outbound.find_max_loss(departure - 1))
+        return not (is_repeated and self.hop.parameters.count_repetitions(self._length, loss))
 
     def _may_repeat(self) -> bool:
         return self.has_long_delay and self.unit_size > 0
