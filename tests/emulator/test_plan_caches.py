@@ -1,5 +1,6 @@
 """A forked node allocates no more in a large plan than in a small one with the same neighbors."""
 
+import os
 import tracemalloc
 from dataclasses import replace
 
@@ -10,6 +11,7 @@ from lighttime.emulator.checkpoints.state_pickle import SharedObjects, encode_st
 from lighttime.emulator.node import EmulatedNode
 from lighttime.plan.constants import ALL_LINK_TYPES, SECOND
 from lighttime.plan.model import Policy
+from lighttime.protocol.routing import cost_tables
 from lighttime.protocol.routing.outages import Outage
 from lighttime.scenario.run_config_files import save_run_config
 from lighttime.store.memory import MemoryStore
@@ -75,3 +77,11 @@ def test_memory_of_a_forked_node_does_not_grow_with_the_plan(tmp_path, first_nod
     )
     assert large[0] < small[0] + MAX_EXTRA_SIZE
     assert large[1] < small[1] + MAX_EXTRA_SIZE
+
+
+def test_cost_tables_are_moved_to_huge_pages_before_the_nodes_are_forked(tmp_path, monkeypatch):
+    marker_path = tmp_path / "collapsed"
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(32))
+    monkeypatch.setattr(cost_tables, "collapse_shared_memory", lambda _: marker_path.touch())
+    load_star_plan(tmp_path / "input", 100, "hub", False)
+    assert marker_path.exists()

@@ -1,6 +1,9 @@
 """Builds the host's shared cost tables ahead of plan time, so that no event waits for one."""
 
+import os
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Final
 
 from lighttime.plan.constants import MINUTE
@@ -23,6 +26,28 @@ def count_prefetchers(
     if not is_large or "targets" not in run_config.routing_tables:
         return 0
     return max(1, core_count // cores_per_process)
+
+
+@contextmanager
+def collapse_cost_tables(run_config: RunConfig, core_count: int) -> Iterator[None]:
+    """During the context, a child moves the cost tables of a run with prefetchers to huge pages.
+
+    After the nodes' forks, the kernel would visit each of them for each small page
+    (journal/node-memory.md).
+    """
+    if not count_prefetchers(run_config, core_count):
+        yield
+        return
+    tables = CostTables(run_config.routing_tables, run_config.settings.processing_delay)
+    if not (pid := os.fork()):
+        try:
+            tables.ring.use_huge_pages()
+        finally:
+            os._exit(0)
+    try:
+        yield
+    finally:
+        os.waitpid(pid, 0)
 
 
 def prefetch_cost_tables(

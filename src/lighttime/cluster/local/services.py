@@ -35,9 +35,13 @@ from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.emulator.mirror.sessions import MirrorAddress
 from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.emulator.mirror.witness import WitnessClient
-from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_process import run_node
-from lighttime.emulator.route_prefetch import count_prefetchers, prefetch_cost_tables
+from lighttime.emulator.plan_caches import fill_plan_caches
+from lighttime.emulator.route_prefetch import (
+    collapse_cost_tables,
+    count_prefetchers,
+    prefetch_cost_tables,
+)
 from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.table import SyncTable
@@ -50,7 +54,6 @@ from lighttime.store.file_io import create_directory, create_entry, observe_full
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
 from lighttime.store.layout import WATERMARK_NAME, get_watermark_path, has_files
-from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
 
@@ -60,9 +63,10 @@ def _load_input(directory: Path, key: bytes | None) -> tuple[RunConfig, StateCod
     """It is cached, so that a rollback forks the nodes at once."""
     run_config = load_run_config(directory)
     share_cost_tables(run_config)
-    EmulatedNode(run_config, 0, MemoryStore())  # fills the caches of the plan
     is_unpaced = run_config.speed is None or run_config.fast_forward
-    return run_config, create_codec(run_config, directory, key) if is_unpaced else None
+    with collapse_cost_tables(run_config, len(os.sched_getaffinity(0))):
+        fill_plan_caches(run_config)
+        return run_config, create_codec(run_config, directory, key) if is_unpaced else None
 
 
 class HostServices:
