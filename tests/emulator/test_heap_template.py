@@ -7,6 +7,7 @@ import textwrap
 import pytest
 
 from lighttime.emulator import heap_template
+from lighttime.plan.constants import NEVER, SECOND
 
 pytestmark = pytest.mark.skipif(
     not heap_template.is_heap_template_supported(), reason="needs glibc and CPython before 3.14"
@@ -76,3 +77,34 @@ def test_nothing_is_discarded_while_another_thread_runs():
 
 def test_nothing_is_discarded_without_a_template():
     assert heap_template.discard_unchanged_pages() == 0
+
+
+def test_signal_mask_is_restored_after_a_discard():
+    run_in_fork("""
+        import signal
+        signal.pthread_sigmask(signal.SIG_SETMASK, [signal.SIGUSR2])
+        assert discard_unchanged_pages() > 0
+        assert signal.pthread_sigmask(signal.SIG_BLOCK, []) == {signal.SIGUSR2}
+    """)
+
+
+def test_idle_node_discards_its_pages_only_if_its_commits_are_synced():
+    run_in_fork("""
+        from unittest.mock import Mock
+        from lighttime.emulator.heap_template import discard_pages_if_synced
+        kept = [row[1] for row in rows]
+        size = read_private_size()
+        store = Mock(peek_tickets=lambda: (1, 2))
+        assert not discard_pages_if_synced(store) and not store.stop_writer_thread.called
+        assert read_private_size() >= size
+        assert discard_pages_if_synced(Mock(peek_tickets=lambda: (2, 2)))
+        assert read_private_size() < size - 8_000_000
+    """)
+
+
+def test_idle_nodes_discard_only_on_a_host_whose_memory_they_fill(monkeypatch):
+    monkeypatch.setattr(heap_template, "has_heap_template", lambda: True)
+    monkeypatch.setattr(heap_template, "get_total_bytes", lambda: 128 * 10**9)
+    monkeypatch.setattr(heap_template, "count_usable_cores", lambda: 32)
+    assert heap_template.choose_idle_discard_period(1000) == NEVER
+    assert heap_template.choose_idle_discard_period(10_000) == 12.5 * SECOND

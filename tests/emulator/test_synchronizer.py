@@ -4,6 +4,7 @@ import os
 import threading
 import time
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,6 +15,7 @@ from lighttime.emulator.frame import Frame
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
+from lighttime.emulator.sync import synchronizer
 from lighttime.emulator.sync.table import HAS_INPUT, IS_CLOSING
 from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.plan.constants import BULK, CONTROL, SECOND
@@ -194,3 +196,17 @@ def test_node_that_is_stopped_before_the_events_at_the_plan_end_has_not_reached_
         loop = UnpacedLoop(context, sync, StatusWriter(context, sync), NodeCheckpoints(context))
         loop.close()
         assert context.status[STATUS_PLAN_TIME] == plan_end - 1
+
+
+def test_node_discards_its_pages_once_per_period_after_an_idle_wait(monkeypatch):
+    discard_pages = Mock(return_value=True)
+    monkeypatch.setattr(synchronizer, "choose_idle_discard_period", lambda _: 1000 * SECOND)
+    monkeypatch.setattr(synchronizer, "discard_pages_if_synced", discard_pages)
+    with start_line() as host:
+        sync = host.syncs[0]
+        sync.clock.wait_for_wake(0, 0)
+        sync.wait_for_grant(time.monotonic_ns(), SECOND // 100)
+        assert discard_pages.call_count == 0
+        for _ in range(2):
+            sync.wait_for_grant(time.monotonic_ns(), 6 * SECOND // 10)
+            assert discard_pages.call_count == 1

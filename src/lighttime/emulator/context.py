@@ -84,6 +84,9 @@ class NodeContext:
     has_left_fast_forward: bool = False  # any paced run: its clock has started, or may at any time
     host_directory: Path = Path(os.devnull)  # has the changed inputs; the default has none
 
+    def count_local_nodes(self) -> int:
+        return len(self.routes) - self.routes.count(self.table.coordinator)
+
 
 @dataclass(frozen=True)
 class CoordinatorContext:

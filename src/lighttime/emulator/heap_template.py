@@ -14,8 +14,7 @@ import re
 import signal
 import sys
 import time
-from contextlib import ExitStack, suppress
-from functools import partial
+from contextlib import suppress
 from pathlib import Path
 from types import CodeType
 from typing import Final
@@ -24,7 +23,9 @@ import numpy as np
 
 from lighttime.emulator.sync.atomics import declare_function, load_word, store_word
 from lighttime.plan.arrays import sort_unique
-from lighttime.plan.memory import release_free_memory
+from lighttime.plan.cgroup import count_usable_cores
+from lighttime.plan.constants import MILLISECOND, NEVER
+from lighttime.plan.memory import get_total_bytes, release_free_memory
 from lighttime.plan.model import IntArray
 from lighttime.protocol.numba_kernels import compile_kernel
 from lighttime.store.interface import Store
@@ -35,13 +36,20 @@ _FILE_SIZE: Final = 1 << 40  # sparse; `realloc` can extend a mapping past its c
 _MAPPED_NAME: Final = f" /memfd:{_FILE_NAME} ".encode()
 _MAPPING_PATTERN: Final = re.compile(rb"^(\w+)-(\w+) rw-p (\w+)", re.MULTILINE)
 _CONTAINER_TYPES: Final = frozenset([tuple, dict, CodeType])  # which the collector may not track
-_SIGNALS: Final = tuple(signal.valid_signals())
+_BUFFER_SHAPE: Final = (3, mmap.PAGESIZE // 8)
+_SIG_SETMASK: Final = int(signal.SIG_SETMASK)
 # It exceeds the number of references that a process can hold, which a discarded page forgets.
 _IMMORTAL_COUNT: Final = 1 << 29
 _MAX_GAP_SIZE: Final = 256 << 10  # between two objects of one mapping
 # After a discard, a node copies about 500 pages again. Code that runs once leaves the most, early.
 _FIRST_PERIOD_SECONDS: Final = 8.0
 _PERIOD_FACTOR: Final = 3
+# With page tables and other kernel memory, of a node that discards its pages only periodically.
+TEMPLATE_NODE_MEMORY: Final = 4_400_000
+# If the nodes take over 1/n of the memory, idle ones discard theirs (journal/node-memory.md).
+_MEMORY_DIVISOR: Final = 4
+# Each core has one of those discards in this wall time, which is about ten times its cost.
+_IDLE_DISCARD_INTERVAL: Final = 40 * MILLISECOND
 _THREAD_POLL_SECONDS: Final = 0.001
 _THREAD_POLL_COUNT: Final = 5
 _WORD_SIZE: Final = 8
@@ -64,6 +72,8 @@ _pread: Final = declare_function("pread", 4)
 _pwrite: Final = declare_function("pwrite", 4)
 _mmap: Final = declare_function("mmap", 6)
 _madvise: Final = declare_function("madvise", 3)
+_sigfillset: Final = declare_function("sigfillset", 1)
+_set_signal_mask: Final = declare_function("pthread_sigmask", 3)
 
 
 @compile_kernel
@@ -130,7 +140,7 @@ def _is_inside_object(address: int, ignored: IntArray) -> bool:
 def _discard_pages(
     descriptor: int, pagemap: int, mapping: IntArray, ignored: IntArray, buffers: IntArray
 ) -> int:
-    """`mapping` is (start, end, file offset), and `buffers` are two pages outside the template.
+    """`mapping` is (start, end, file offset), and `buffers` are pages outside the template.
 
     The pages of one code object form a group, which is discarded as a whole or not at all.
     """
@@ -161,13 +171,31 @@ def _discard_pages(
     return discarded_count
 
 
+@compile_kernel
+def _discard_mappings(
+    descriptor: int, pagemap: int, mappings: IntArray, ignored: IntArray, buffers: IntArray
+) -> int:
+    """Apply `_discard_pages` to each row of `mappings`, with signals blocked.
+
+    A handler could write to a page after its comparison. The last of `buffers` is for the mask.
+    """
+    all_signals, previous_signals = buffers[0].ctypes.data, buffers[2].ctypes.data
+    _sigfillset(all_signals)
+    _set_signal_mask(_SIG_SETMASK, all_signals, previous_signals)
+    count = 0
+    for index in range(len(mappings)):
+        count += _discard_pages(descriptor, pagemap, mappings[index], ignored, buffers)
+    _set_signal_mask(_SIG_SETMASK, previous_signals, 0)
+    return count
+
+
 def warm_up() -> None:
     """Load or compile the kernels."""
     empty = np.zeros((2, 3), np.int64)
     _raise_counts(empty[0, :0])
     _fill_free_blocks(0)
     _map_template(-1, empty[:0])
-    _discard_pages(-1, -1, empty[0], empty, empty)
+    _discard_mappings(-1, -1, empty[:0], empty, np.zeros(_BUFFER_SHAPE, np.int64))
 
 
 def is_heap_template_supported() -> bool:
@@ -282,33 +310,67 @@ def _has_other_threads() -> bool:
     return True
 
 
+def needs_idle_discards(node_count: int) -> bool:
+    """Return whether `node_count` unpaced nodes take enough memory to spend CPU time on it."""
+    return node_count * TEMPLATE_NODE_MEMORY * _MEMORY_DIVISOR > get_total_bytes()
+
+
+def choose_idle_discard_period(node_count: int) -> int:
+    """Return the least wall nanoseconds between the discards of an idle node, or NEVER."""
+    if not has_heap_template() or not needs_idle_discards(node_count):
+        return NEVER
+    return node_count * _IDLE_DISCARD_INTERVAL // count_usable_cores()
+
+
 def discard_pages_if_due(store: Store) -> None:
     """This waits until `store` has synced its commits."""
     if time.monotonic() >= _Template.due_time:
-        store.stop_writer_thread()
-        release_free_memory()
-        discard_unchanged_pages()
+        _stop_thread_and_discard(store)
+
+
+def discard_pages_if_synced(store: Store) -> bool:
+    """Return False, and do nothing, if that would wait for a commit of `store`."""
+    durable_ticket, last_ticket = store.peek_tickets()
+    if durable_ticket >= last_ticket:
+        _stop_thread_and_discard(store)
+    return durable_ticket >= last_ticket
+
+
+def _stop_thread_and_discard(store: Store) -> None:
+    store.stop_writer_thread()
+    release_free_memory()
+    discard_unchanged_pages()
+
+
+def _list_template_mappings() -> IntArray:
+    """Return rows of (start, end, file offset). Ranges may have been unmapped or moved."""
+    with open("/proc/self/maps", "rb") as file:
+        rows = _MAPPING_PATTERN.findall(b"".join([line for line in file if _MAPPED_NAME in line]))
+    return np.array([int(text, 16) for row in rows for text in row], np.int64).reshape(-1, 3)
 
 
 def discard_unchanged_pages() -> int:
-    """Return the number of freed pages. It is 0 without a template, or with a second thread."""
+    """Return the number of freed pages. It is 0 without a template, or with a second thread.
+
+    Each object that is used after the kernel has returned makes this process copy a page again.
+    """
     if not has_heap_template():
         return 0
     _Template.due_time = time.monotonic() + _Template.period
     _Template.period *= _PERIOD_FACTOR
-    with suppress(OSError), ExitStack() as resources:
+    try:
         # A write between the comparison of a page and its discarding would be lost.
         if _has_other_threads():
             return 0
-        blocked = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
-        resources.callback(signal.pthread_sigmask, signal.SIG_SETMASK, blocked)
+        memory = mmap.mmap(-1, _BUFFER_SHAPE[0] * mmap.PAGESIZE, mmap.MAP_PRIVATE)
+        buffers: IntArray = np.ndarray(_BUFFER_SHAPE, np.int64, memory)
+        mappings = _list_template_mappings()
         pagemap = os.open("/proc/self/pagemap", os.O_RDONLY)
-        resources.callback(os.close, pagemap)
-        memory = mmap.mmap(-1, 2 * mmap.PAGESIZE, mmap.MAP_PRIVATE)
-        buffers: IntArray = np.ndarray((2, mmap.PAGESIZE // _WORD_SIZE), np.int64, memory)
-        with open("/proc/self/maps", "rb") as file:  # ranges may have been unmapped or moved
-            rows = _MAPPING_PATTERN.findall(b"".join(line for line in file if _MAPPED_NAME in line))
-        mappings = (np.array([int(text, 16) for text in row], np.int64) for row in rows)
-        discard = partial(_discard_pages, _Template.descriptor, pagemap)
-        return sum(discard(mapping, _Template.ignored_ranges, buffers) for mapping in mappings)
-    return 0
+    except OSError:
+        return 0
+    try:
+        return _discard_mappings(
+            _Template.descriptor, pagemap, mappings, _Template.ignored_ranges, buffers
+        )
+    finally:
+        os.close(pagemap)

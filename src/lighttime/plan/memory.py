@@ -2,6 +2,7 @@
 
 import ctypes
 import mmap
+import os
 import re
 from contextlib import suppress
 from pathlib import Path
@@ -34,6 +35,11 @@ def get_available_bytes() -> int:
     """Return the memory and swap space that new processes can use."""
     sizes = re.findall(r"(?:MemAvailable|SwapFree): *(\d+)", Path("/proc/meminfo").read_text())
     return min(1024 * sum(map(int, sizes)), get_cgroup_limit("memory.max"))
+
+
+def get_total_bytes() -> int:
+    """Return the machine's memory, or the control group's limit if that is less."""
+    return min(os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE, get_cgroup_limit("memory.max"))
 
 
 def release_free_memory() -> None:

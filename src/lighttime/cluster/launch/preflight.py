@@ -14,7 +14,11 @@ from lighttime.analysis.audit.run_directory import MIN_SIZE_FOR_PROCESSES, TASK_
 from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT
 from lighttime.cluster.local.resources import MIN_TEMPLATE_PROCESS_COUNT, Machine
 from lighttime.emulator.descriptors import count_required_descriptors
-from lighttime.emulator.heap_template import is_heap_template_supported
+from lighttime.emulator.heap_template import (
+    TEMPLATE_NODE_MEMORY,
+    is_heap_template_supported,
+    needs_idle_discards,
+)
 from lighttime.emulator.sync.synchronizer import MAX_STEP_EVENTS
 from lighttime.emulator.unpaced_loop import compute_retained_limit
 from lighttime.plan.arrays import sort_unique
@@ -58,7 +62,7 @@ _CONTACT_DISK: Final = 220  # in the run's input
 _LAUNCHER_MEMORY: Final = 150_000_000
 _SUPERVISOR_MEMORY: Final = 80_000_000  # with the coordinator
 _NODE_MEMORY: Final = 9_500_000
-_TEMPLATE_NODE_MEMORY: Final = 4_400_000  # of an unpaced node that discards its unchanged pages
+_IDLE_DISCARD_SAVING: Final = 1_000_000  # per node
 _MIRROR_MEMORY: Final = 4_000_000
 _NEIGHBOR_MEMORY: Final = 25_000  # per node and neighbor
 _RECORD_NODE_MEMORY: Final = 150
@@ -266,9 +270,11 @@ class ResourceModel:
         state_memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
         discards_pages = count >= MIN_TEMPLATE_PROCESS_COUNT and not self._is_paced
         discards_pages = discards_pages and is_heap_template_supported()
-        node_memory: float = _TEMPLATE_NODE_MEMORY if discards_pages else _NODE_MEMORY
+        saved_memory = _IDLE_DISCARD_SAVING if discards_pages and needs_idle_discards(count) else 0
+        node_memory: float = TEMPLATE_NODE_MEMORY - saved_memory if discards_pages else _NODE_MEMORY
         node_memory += min(_RECORD_NODE_MEMORY * records, _MAX_NODE_MEMORY_GROWTH)
         replay_memory = _SUPERVISOR_MEMORY + node_memory * count + _MIRROR_MEMORY * session_count
+        min_node_memory = _MIN_NODE_MEMORY - saved_memory
         worker_memory = _estimate_worker_memory(records * count)
         audit_memory = worker_memory or _RECORD_AUDIT_MEMORY * records * count
         # Node processes end before the audit, whereas the in-process driver keeps its heap.
@@ -285,7 +291,7 @@ class ResourceModel:
         return ResourceEstimate(
             descriptor_count=count_required_descriptors(neighbor_count),
             task_count=2 * (count + session_count) + 3,
-            min_memory_bytes=_MIN_NODE_MEMORY * count + _MIN_MIRROR_MEMORY * session_count,
+            min_memory_bytes=min_node_memory * count + _MIN_MIRROR_MEMORY * session_count,
             expected_memory_bytes=int(memory),
             in_process_memory_bytes=int(
                 base_memory + _SUPERVISOR_MEMORY + heap_size + audit_memory

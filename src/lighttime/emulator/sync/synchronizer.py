@@ -6,6 +6,7 @@ from typing import Final
 
 from lighttime.emulator.channel import MAX_FRAME_SIZE
 from lighttime.emulator.context import NodeContext
+from lighttime.emulator.heap_template import choose_idle_discard_period, discard_pages_if_synced
 from lighttime.emulator.message_loss import handle_message_loss
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.batch_receiver import BatchReceiver
@@ -15,7 +16,7 @@ from lighttime.emulator.sync.node_clock import NodeClock
 from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.slot_control import choose_spin_time
 from lighttime.emulator.sync.table import CAN_SPIN, HAS_INPUT, MAX_POST_COUNT
-from lighttime.plan.constants import NEVER
+from lighttime.plan.constants import MILLISECOND, NEVER
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.local_sockets import LossHandler
 
@@ -26,6 +27,8 @@ MAX_STEP_BYTES: Final = 2_000_000
 _MIN_EAGER_SIZE: Final = 256_000
 # After a wait shorter than this many wall nanoseconds, a node polls as long before it sleeps.
 _SPIN_TIME: Final = 50_000
+# A node that has slept for this many wall nanoseconds is presumed to have no contact.
+_MIN_IDLE_TIME: Final = 500 * MILLISECOND
 # A frame starts a new message unless one of this many latest ones has its receiver.
 _MAX_SCAN_COUNT: Final = 2 * MAX_STEP_EVENTS
 _read_monotonic_time: Final = time.monotonic_ns  # compiled code looks other globals up by name
@@ -50,6 +53,8 @@ class Synchronizer:
         self._unposted_time = NEVER  # the earliest emission of the frames in `outbox.posts`
         self._spin_time = 0
         self._max_spin_time = choose_spin_time(len(context.routes), _SPIN_TIME)
+        self._discard_period = choose_idle_discard_period(context.count_local_nodes())
+        self._discard_time = 0 if self._discard_period < NEVER else NEVER  # the next, at least
 
     def replace_node(self, node: EmulatedNode) -> None:
         """Continue with the incarnation that follows a scripted crash."""
@@ -127,8 +132,13 @@ class Synchronizer:
         """Sleep without watching the sockets. Take and return `time.monotonic_ns()`."""
         if self.is_blocked():
             self.wait_for_input(timeout)
-        else:
+        elif now < self._discard_time or timeout <= _MIN_IDLE_TIME:
             self.clock.wait_for_dispatch(self._spin_time, timeout)
+        else:
+            self.clock.wait_for_dispatch(self._spin_time, _MIN_IDLE_TIME)
+            is_idle = _read_monotonic_time() >= now + _MIN_IDLE_TIME
+            if is_idle and discard_pages_if_synced(self.node.committer.store):
+                self._discard_time = now + self._discard_period
         end: int = _read_monotonic_time()
         may_spin = end - now < self._max_spin_time and self.clock.header[CAN_SPIN]
         self._spin_time = self._max_spin_time if may_spin else 0
