@@ -38,6 +38,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [exact-recovery](exact-recovery.md) | Exact recovery |
 | [failover-on-machines](failover-on-machines.md) | Failover on real machines |
 | [failover](failover.md) | Failover with nobody there |
+| [frames-in-flight](frames-in-flight.md) | Frames in flight at the restart of a paced node |
 | [fault-simulation](fault-simulation.md) | Fault simulation |
 | [feasible-witness](feasible-witness.md) | A witness for wide feasible plans |
 | [fewer-events](fewer-events.md) | Fewer events, and fewer objects per event |

@@ -9,6 +9,7 @@ from xxhash import xxh3_64_hexdigest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import Simulation
+from lighttime.emulator.node_loop import find_earliest_departure
 from lighttime.emulator.sync.frame_codec import FRAME_FORMAT
 from lighttime.emulator.sync.frame_message import HEADER_SIZE, OutboundMessage
 from lighttime.ledger import schema
@@ -105,6 +106,18 @@ def test_restarted_sender_repairs_the_blocks_of_its_previous_incarnation():
 def test_scripted_crash_still_ends_the_transfers():
     _, sizes = run_full_pass(0, 20, [], 100, [Crash(SENDER, 500 * SECOND, SECOND)])
     assert sizes[schema.USE_FIRST] + sizes[schema.USE_CUSTODY_RESEND] >= 40_000_000
+
+
+@pytest.mark.parametrize(
+    ("arrival_s", "departure_s"), [(500, 0), (650, 50), (900, 100), (1005, 100), (1050, 1040)]
+)
+def test_node_behind_its_restarted_neighbor_may_send_a_light_time_earlier(arrival_s, departure_s):
+    contacts = make_bidirectional_contacts("a", "b", 0, 100, 1e6, 600)
+    contacts += make_bidirectional_contacts("a", "b", 1000, 1100, 1e6, 10)
+    run_config = make_run_config(contacts)
+    links = list(run_config.plan.get_outbound_links(SENDER))
+    departure = find_earliest_departure(run_config.actual, links, arrival_s * SECOND)
+    assert departure == departure_s * SECOND
 
 
 def test_acknowledged_frames_leave_the_store():

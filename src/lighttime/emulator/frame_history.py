@@ -102,8 +102,7 @@ class FrameHistory:
         words = [FRAME_FORMAT, peer, frame.link, frame.time, frame.end, session, 0, 0]
         if data is not None and frame.pieces is not None:
             words[_CHECKSUM] = _compute_checksum(data)
-            outbound = self._payloads._outbound[session]
-            for position, size in outbound.locate_ranges(frame.pieces.ranges):
+            for position, size in self._payloads.locate_outbound(session, frame.pieces.ranges):
                 words[_RANGE_COUNT] += 1
                 words += (position, size)
         writer = _WRITER

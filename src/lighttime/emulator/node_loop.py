@@ -5,6 +5,8 @@ from collections.abc import Callable
 from time import monotonic, monotonic_ns
 from typing import Final
 
+import numpy as np
+
 from lighttime.emulator.change_followers import NodeChangeFollower
 from lighttime.emulator.command_reader import CommandReader
 from lighttime.emulator.context import (
@@ -26,12 +28,23 @@ from lighttime.emulator.sync.frame_repeats import FrameRepeater
 from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS, Synchronizer
 from lighttime.emulator.sync.table import PROMISED_ROUND_COUNT, STARTED_ROUND_COUNT
 from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
+from lighttime.plan.model import ContactTable
 
 # No event runs while this many payload bytes wait for a commit. Sockets are always read.
 MAX_HELD_BYTES: Final = 32_000_000
 STATUS_PERIOD_SECONDS: Final = 0.1
 IDLE_TIMEOUT_SECONDS: Final = 1.0
 _ROUND_POLL_PERIOD: Final = 10 * MILLISECOND
+
+
+def find_earliest_departure(contacts: ContactTable, links: list[int], arrival: int) -> int:
+    """Return the time from which no segment on `links` arrives before `arrival`."""
+    departure = 0
+    for link in links:
+        rows = slice(contacts.offsets[link], contacts.offsets[link + 1])
+        limits = np.minimum(contacts.end[rows], arrival - contacts.delay[rows])
+        departure = max(departure, int(limits[limits > contacts.start[rows]].max(initial=0)))
+    return departure
 
 
 class NodeLoop:
@@ -92,8 +105,12 @@ class NodeLoop:
         # A neighbor that is recomputed runs to the end of the fast-forward without these frames.
         paced_time = run_config.fast_forward if self._context.has_left_fast_forward else 0
         self._earliest_send_time = max(paced_time, int(table.promised_times[node.index]))
-        for peer in run_config.plan.get_neighbors(node.index):
-            peer_time = int(table.start_times[peer]) + 1 - run_config.settings.processing_delay
+        contacts = node.timeline.run_config.actual
+        for peer, links in run_config.plan.group_links_by_neighbor(node.index)[0].items():
+            arrival = int(table.start_times[peer]) + 1 - run_config.settings.processing_delay
+            peer_time = (
+                find_earliest_departure(contacts, links, arrival) if arrival > node.now else 0
+            )
             if time := max(self._earliest_send_time, peer_time):
                 node.set_earliest_send_time(peer, time)
 

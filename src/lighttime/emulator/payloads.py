@@ -254,9 +254,13 @@ class Payloads(PayloadPort):
                 return parts
         return self.read_outbound(frame.batch.session, ranges)
 
+    def locate_outbound(self, session: int, ranges: list[int]) -> list[tuple[int, int]]:
+        """Return the (position, size) in the payload file of `ranges` of an open export."""
+        return self._outbound[session].locate_ranges(ranges)
+
     def read_outbound(self, session: int, ranges: list[int]) -> memoryview:
         """Return `ranges` of the concatenated real payloads of an open export."""
-        file_ranges = self._outbound[session].locate_ranges(ranges)
+        file_ranges = self.locate_outbound(session, ranges)
         if len(file_ranges) == 1:
             return self.store.copy_payload(*file_ranges[0])
         data = allocate_buffer(measure_ranges(ranges))
