@@ -159,6 +159,8 @@ def main() -> None:
                     with suppress(OSError, InputError, ValueError):  # the nodes have not started
                         observer = RunObserver(run_directory)
         written_size = read_counter("/proc/vmstat", "pgpgout") - written_size
+        paths = run_directory.glob("nodes/*/current/payload")
+        file_sizes = [path.stat().st_size / 1e9 for path in paths]
         summary = json.loads((run_directory / "summary.json").read_text())
     seconds = samples[-1][1] - samples[0][1]
     cpu_seconds = seconds[CORE_STATES["user"] + CORE_STATES["kernel"]].sum()
@@ -172,6 +174,7 @@ def main() -> None:
     if observer:
         print_phases(observer, samples, free_sizes)
         print_nodes(observer)
+    print(f"Payload files: {sum(file_sizes):.1f} GB, the largest {max(file_sizes):.2f} GB")
 
 
 if __name__ == "__main__":

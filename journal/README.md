@@ -81,6 +81,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [payload-costs](payload-costs.md) | The cost of real payloads: large bundles, and 1,000 nodes |
 | [payload-integrity](payload-integrity.md) | Payload integrity, and troubles of the host |
 | [payload-mover](payload-mover.md) | Payload I/O behind the events |
+| [payloads-on-many-nodes](payloads-on-many-nodes.md) | Real payloads on 1,000 nodes |
 | [placement](placement.md) | Placing nodes on hosts |
 | [plan-dialects](plan-dialects.md) | Reading other people's plans |
 | [plan-revisions](plan-revisions.md) | Planning a revised plan from where the past has left the traffic |

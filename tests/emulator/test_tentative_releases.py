@@ -79,6 +79,31 @@ def test_node_commits_once_per_period_and_waits_for_no_sync(monkeypatch):
     assert max(store.commit_count for store in run.stores) <= max_commit_count
 
 
+def test_busy_node_reuses_its_space_before_the_next_period(monkeypatch):
+    request_size = 100_000
+    monkeypatch.setattr("lighttime.emulator.deferred_commits.MIN_REQUEST_SIZE", request_size)
+    monkeypatch.setattr("lighttime.emulator.deferred_commits.REQUEST_SIZE_PER_NEIGHBOR", 0)
+    monkeypatch.setattr("lighttime.emulator.unpaced_loop._COMMIT_PERIOD_PER_NODE", 1 << 50)
+    flows = [make_flow(*pair, count=100, size=20_000, interval=1000) for pair in ("ac", "ca")]
+    contacts = make_bidirectional_contacts("a", "b", 0, 101_000) + make_bidirectional_contacts(
+        "b", "c", 0, 101_000
+    )
+
+    def check_stores():
+        check_custody_order([store.copy_image() for store in run.stores])
+
+    run_config = make_run_config(contacts, flows)
+    with start_local_nodes(run_config, lambda _: SlowStore(lambda: 1, 1 << 20)) as host:
+        run = SteppedRun(host, monkeypatch)
+        for store in run.stores:
+            store.after_sync = check_stores
+        run.run_to_end()
+    assert run.blocked_counts == [0, 0, 0]
+    # Each node stores 4 MB in all.
+    assert max(store.get_payload_size() for store in run.stores) < 8 * request_size
+    assert sum(len(store.copy_image().list_bundles(schema.DELIVER)) for store in run.stores) == 200
+
+
 def test_node_waits_while_it_retains_too_many_released_bytes(monkeypatch):
     size, max_retained_size = 20_000, 200_000
     monkeypatch.setattr("lighttime.emulator.unpaced_loop.MAX_RETAINED_SIZE", max_retained_size)

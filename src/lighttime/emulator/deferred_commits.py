@@ -17,6 +17,15 @@ from lighttime.plan.constants import NEVER
 
 # With this many unsynced commits a node waits for its disk, which bounds the space in use.
 _MAX_UNSYNCED_COUNT: Final = 16
+# A node that has released this many bytes within a period asks its neighbors to sync. Its file
+# would otherwise grow, and new blocks are several times slower (journal/payloads-on-many-nodes.md).
+MIN_REQUEST_SIZE: Final = 32_000_000
+REQUEST_SIZE_PER_NEIGHBOR: Final = 2_000_000  # the disk writes this in about the time of a sync
+_CHECKS_PER_REQUEST: Final = 4  # of whether those syncs are complete
+
+
+def compute_request_size(neighbor_count: int) -> int:
+    return max(MIN_REQUEST_SIZE, REQUEST_SIZE_PER_NEIGHBOR * neighbor_count)
 
 
 class DeferredCommits:
@@ -29,11 +38,15 @@ class DeferredCommits:
         # Each commit's ticket, the time of its earliest event, and `Committer.total_freed_size`.
         self._unsynced: deque[tuple[int, int, int]] = deque()
         self._reusable_size = 0  # that size, as of the last synced commit
+        self._request_size = compute_request_size(len(self._neighbors))
+        self._next_check_size = self._next_request_size = 0  # of `Committer.total_retired_size`
 
     def attach_node(self) -> None:
         """Take over the commits of the synchronizer's node, whose store is newly opened."""
         self._unsynced.clear()
         self._reusable_size = self._sync.node.committer.total_freed_size
+        self._next_check_size = 0
+        self.postpone_sync_request()
         self.release_synced_commits()
 
     def begin_step(self, time: int) -> None:
@@ -81,8 +94,29 @@ class DeferredCommits:
         """Return the bytes of the released extents that the store cannot reuse yet."""
         return self._sync.node.committer.total_retired_size - self._reusable_size
 
+    def reclaim_space(self) -> None:
+        """Sync ahead of the period, if that would come too late to keep the payload file small."""
+        committer = self._sync.node.committer
+        if committer.total_retired_size < self._next_check_size:
+            return
+        self._next_check_size = (
+            committer.total_retired_size + self._request_size // _CHECKS_PER_REQUEST
+        )
+        committer.confirm_releases(min(self._get_neighbor_time(), self._sync.node.now))
+        if committer.total_retired_size >= self._next_request_size:
+            self.write_commit(False)
+            self.request_neighbor_syncs()
+        elif committer.can_free_space():
+            self.write_commit(False)
+
+    def postpone_sync_request(self) -> None:
+        self._next_request_size = self._sync.node.committer.total_retired_size + self._request_size
+
     def request_neighbor_syncs(self) -> None:
-        for neighbor in self._neighbors.tolist():
+        """Wake the neighbors whose unsynced events delay the confirmation of a release."""
+        self.postpone_sync_request()
+        is_unsynced = self._unsynced_times[self._neighbors] <= self._sync.node.now
+        for neighbor in self._neighbors[is_unsynced].tolist():
             self._sync.clock.wake_process(self._routes[neighbor], SYNC_REQUEST)
 
     def _get_neighbor_time(self) -> int:

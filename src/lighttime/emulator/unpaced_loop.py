@@ -29,6 +29,7 @@ _MIN_COMMIT_PERIOD: Final = 100 * MILLISECOND
 _COMMIT_PERIOD_PER_NODE: Final = 4 * MILLISECOND
 _STATUS_PERIOD_DIVISOR: Final = 4
 _SYNC_POLL_PERIOD: Final = 2 * MILLISECOND
+_POLL_DIVISOR: Final = 8  # the polls of a slow sync prolong it by at most this fraction
 # A node runs no event while it retains more released bytes than this per `_MIN_COMMIT_PERIOD`.
 MAX_RETAINED_SIZE: Final = 256_000_000
 
@@ -73,6 +74,7 @@ class UnpacedLoop:
         self._is_halted = False
         self._is_checkpoint_due = False
         self._requested_time = 0  # a neighbor waits for the sync of the events before this time
+        self._urgent_start = 0  # the wall time of the last commit ahead of its period
         self._has_finished = False
         if run_config.speed is None:
             status.phase = PHASE_RUNNING
@@ -94,6 +96,7 @@ class UnpacedLoop:
             if sync.has_messages():
                 sync.send_numbered_messages()
             can_run = self._report_times(event_time)
+            self._commits.reclaim_space()
             if sync.node.committer.is_write_due():
                 self._commits.write_commit(False)
             if self._exceeds_retained_limit() and not self._is_waiting_for_space:
@@ -206,6 +209,10 @@ class UnpacedLoop:
             node.payloads.mover.raise_thread_error()
         discard_pages_if_due(node.committer.store)
         if now >= self._commit_deadline:
+            if self._commit_deadline:  # the neighbors commit now too
+                commits.postpone_sync_request()
+            else:
+                self._urgent_start = now
             self._commit_deadline = now + self._commit_period - now % self._commit_period
             self._sync.outbox.close_idle_connections()
             commits.write_commit(False)
@@ -214,7 +221,11 @@ class UnpacedLoop:
         commits.release_synced_commits()
         is_urgent = self._is_waiting_for_space or commits.get_unsynced_time() < self._requested_time
         self._is_waiting_for_space = self._is_waiting_for_space and self._exceeds_retained_limit()
-        period = _SYNC_POLL_PERIOD if is_urgent or node.has_crashed else self._status_period
+        period = self._status_period
+        if is_urgent or node.has_crashed:
+            period = min(
+                period, max(_SYNC_POLL_PERIOD, (now - self._urgent_start) // _POLL_DIVISOR)
+            )
         self._status_deadline = now + period - now % period
         self._wake_deadline = self._status_deadline + period // 2
         self._status.write_status(self._end_time + (self._pacing_time < NEVER))

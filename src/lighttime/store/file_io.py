@@ -32,6 +32,7 @@ _FALLOC_FL_PUNCH_HOLE: Final = 2
 _logger: Final = logging.getLogger(__name__)
 _max_timeout_seconds = math.inf
 _has_independent_threads = False
+_writeback_limit: contextlib.AbstractContextManager[None] | None = None
 _full_disk_observers: Final[list[Callable[[str], None]]] = []
 _libc: Final = ctypes.CDLL(None)
 _libc.sync_file_range.argtypes = [ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint]
@@ -214,6 +215,24 @@ def sync_file(fd: int) -> None:
             if _has_independent_threads:
                 raise SystemExit(os.EX_IOERR)
             os._exit(os.EX_IOERR)
+
+
+def limit_writeback(limit: contextlib.AbstractContextManager[None] | None) -> None:
+    """Make `sync_payload_file` of this process pass its pages to the disk within `limit`."""
+    global _writeback_limit
+    _writeback_limit = limit
+
+
+def sync_payload_file(fd: int) -> None:
+    """Like `sync_file`, for a file that another thread writes meanwhile.
+
+    The kernel keeps pages locked while it waits for the disk's queue, which blocks their next
+    write. The limit keeps that queue short.
+    """
+    if _writeback_limit is not None:
+        with _writeback_limit:
+            start_writeback(fd, 0, 0)  # the whole file
+    sync_file(fd)
 
 
 def create_directory(directory: Path, mode: int = 0o777) -> None:

@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 from typing import Final
 
 from lighttime.store.errors import CorruptStoreError
-from lighttime.store.file_io import sync_file
+from lighttime.store.file_io import sync_payload_file
 from lighttime.store.history import History
 from lighttime.store.interface import NO_FRAME, FrameId
 from lighttime.store.ledger_archive import compress_large_rows
@@ -343,7 +343,7 @@ class LogWriter:
                 if send_frame is not None and is_small:
                     send_frame(frame)
                     send_frame = None
-                sync_file(self.replica.payload_fd)
+                sync_payload_file(self.replica.payload_fd)
             self.replica.append_frame(frame, send_frame)
             self._verify_files()
             if self._send_frame is not None and not is_early:

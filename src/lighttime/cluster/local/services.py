@@ -22,7 +22,7 @@ from lighttime.cluster.placement.witnesses import (
 from lighttime.emulator.checkpoints.config import CheckpointConfig, StateCodec, create_codec
 from lighttime.emulator.checkpoints.files import COPIES_NAME
 from lighttime.emulator.checkpoints.keeper import keep_checkpoints
-from lighttime.emulator.checkpoints.writer_limit import create_writer_limit
+from lighttime.emulator.checkpoints.writer_limit import create_writeback_limit, create_writer_limit
 from lighttime.emulator.context import (
     STATUS_STOP,
     STATUS_WALL_ORIGIN,
@@ -50,7 +50,12 @@ from lighttime.plan.memory import retain_freed_memory
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
-from lighttime.store.file_io import create_directory, create_entry, observe_full_disks
+from lighttime.store.file_io import (
+    create_directory,
+    create_entry,
+    limit_writeback,
+    observe_full_disks,
+)
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
 from lighttime.store.layout import WATERMARK_NAME, get_watermark_path, has_files
@@ -82,6 +87,9 @@ class HostServices:
         self._run_config, codec = _load_input(state.input_directory, key)
         self._has_unpaced_part = self._run_config.speed is None or self._run_config.fast_forward > 0
         self._checkpoints = self._configure_checkpoints(codec)
+        is_unpaced = self._run_config.speed is None
+        node_count = self._layout.node_hosts.count(self._host)
+        self._writeback_limit = create_writeback_limit(node_count) if is_unpaced else None
         self._table = SyncTable(state.runtime_directory, len(self._layout.node_hosts))
         self._routes = [
             node if host == self._host else self._table.coordinator
@@ -118,6 +126,7 @@ class HostServices:
 
     def run_node(self, node: int, status: memoryview) -> None:
         observe_full_disks(partial(self._state.record_full_disk, node))
+        limit_writeback(self._writeback_limit)
         run_node(
             NodeContext(
                 run_config=self._run_config,
