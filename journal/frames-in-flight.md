@@ -56,3 +56,14 @@ The old rule delivered 137 bundles with 66 s of the pass left, and the new one 1
 | Log bytes, with the ledger | 648 | 859 |
 
 The fullest node stored 30,000 words, of a limit of 2 million. Each receiver also sends one acknowledgement per active neighbor every 2 s.
+
+`benchmarks/paced_delay.py --speed 240 --seconds 20 --drain-delays 3 --payload virtual` on three cores, against 25340c81 with a profile. Other work loaded
+the machine (65 to 310) and its disk, which decided the tails. The measurement must be repeated on an idle machine.
+
+| Error of the deep-space delays | 25340c81 | With the history |
+|---|---|---|
+| Alternating, p50 | 0.009%, 0.008%, 0.009% | 0.009%, 0.010%, 0.017% |
+| Alternating, p99 | 0.17%, 0.027%, 0.24% | 0.030%, 0.091%, 7.5% |
+| Both at once, with a saturated disk, p99 | 109%, 15%, 92% | 105%, 17%, 100% |
+
+[Frames that die with their sender](bugs/open-unsent-frames-at-a-kill.md) remain a loss.

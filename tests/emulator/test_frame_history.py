@@ -120,6 +120,17 @@ def test_node_behind_its_restarted_neighbor_may_send_a_light_time_earlier(arriva
     assert departure == departure_s * SECOND
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/open-unsent-frames-at-a-kill.md")
+def test_frames_that_die_with_their_sender_reach_a_receiver_that_keeps_running():
+    simulation = start_simulation()
+    commit_nodes(simulation, 20)
+    simulation._send_frame = lambda *_: None  # as in the socket of a suspended coordinator
+    commit_nodes(simulation, 50)
+    del simulation._send_frame
+    kill_node(simulation, SENDER)
+    assert count_delivered(simulation) == BUNDLE_COUNT
+
+
 def test_acknowledged_frames_leave_the_store():
     simulation = start_simulation()
     commit_nodes(simulation, 300)
