@@ -3,7 +3,7 @@
 import os
 import shutil
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Final, Literal
 from urllib.parse import quote
@@ -40,6 +40,7 @@ CURRENT_NAME: Final = "current"
 WATERMARK_NAME: Final = "watermark"
 TERM_NAME: Final = "term"
 STORE_SYNC_NAME: Final = "store-sync"  # in a mirror: the last frame that its store has synced too
+MIN_LINKED_SIZE: Final = 1 << 20  # a smaller payload file is copied as fast as the log
 _STAGING_NAME: Final = "staging"
 _PREVIOUS_NAME: Final = "previous"
 _NO_DATA: Final = memoryview(b"")
@@ -124,6 +125,27 @@ def stage_ranges(staging: Path, ranges: Iterable[FileRange]) -> None:
             write_range(fd, file_range.offset, file_range.data)
         finally:
             os.close(fd)
+
+
+def link_payload_file(directory: Path, staging: Path) -> bool:
+    """Give `staging` the payload file of the replica in `directory`, if that is large.
+
+    Once `staging` is installed, call `remove_linked_replica` before writing to that file.
+    """
+    path = directory / CURRENT_NAME / PAYLOAD_NAME
+    with suppress(OSError):
+        if path.stat().st_size >= MIN_LINKED_SIZE:
+            os.link(path, staging / PAYLOAD_NAME)
+            return True
+    return False
+
+
+def remove_linked_replica(directory: Path, payload_fd: int) -> None:
+    """Delete the replica in `directory` if `payload_fd` is its payload file too."""
+    with suppress(FileNotFoundError):
+        if os.path.samestat((directory / CURRENT_NAME / PAYLOAD_NAME).stat(), os.fstat(payload_fd)):
+            shutil.rmtree(directory, ignore_errors=True)
+            sync_path(directory.parent)
 
 
 def install_files(staging: Path) -> Path:

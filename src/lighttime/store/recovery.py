@@ -82,11 +82,21 @@ class RecoveryState:
             raise
 
     def restore_files(
-        self, ranges: Iterable[FileRange], report_progress: Callable[[], None]
+        self,
+        fetch_ranges: Callable[[bool], Iterable[FileRange]],
+        report_progress: Callable[[], None],
+        source_directory: Path | None = None,
     ) -> None:
-        """Replace the local replica with a copy. If `ranges` raises, nothing changes."""
+        """Replace the local replica with a copy. If `fetch_ranges` raises, nothing changes.
+
+        Its argument is whether payloads are needed. They are not if the copy can share the payload
+        file of the source, which is in `source_directory`; see `layout.link_payload_file`.
+        """
         staging = layout.create_staging_directory(self._directory)
-        layout.stage_ranges(staging, ranges)
+        is_linked = source_directory is not None and layout.link_payload_file(
+            source_directory, staging
+        )
+        layout.stage_ranges(staging, fetch_ranges(not is_linked))
         layout.stage_ranges(staging, [FileRange(RESTORED_NAME)])
         replica = install_replica(staging, report_progress)
         self.close()

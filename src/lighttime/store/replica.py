@@ -203,12 +203,23 @@ class Replica:
 
     def find_frames_after(self, history: History) -> list[Frame] | None:
         """Return the frames after the last of `history`, or None if the segment lacks that one."""
-        frames = self.read_segment().frames
-        index = history.sequence - self._header.first_sequence
-        is_shared = self.get_history().has_frame_of(history, history.sequence)
-        if is_shared and index >= 0 and frames[index].term == history.term:
-            return frames[index + 1 :]
-        return None
+        if history.sequence < self._header.first_sequence:
+            return None
+        if not self.get_history().has_frame_of(history, history.sequence):
+            return None
+        first_frame, *frames = self._read_frames_from(history.sequence)
+        return frames if first_frame.term == history.term else None
+
+    def _read_frames_from(self, sequence: int) -> list[Frame]:
+        """After a restart, a mirror lacks only the last frame, so the others are not decoded."""
+        offset = self._previous_frame_header[0]
+        if sequence == self.version.sequence - 1 and offset < self._frame_header[0]:
+            header = log_format.encode_segment(self._header._replace(first_sequence=sequence), [])
+            tail = read_range(self._log.fd, offset, self._log_size - offset)
+            segment = log_format.parse_segment(header + tail)
+            if segment.size == len(header) + len(tail):
+                return segment.frames
+        return self.read_segment().frames[sequence - self._header.first_sequence :]
 
     def find_damaged_pieces(self) -> list[Piece]:
         return find_damaged_pieces(self.payload_fd, self.pieces.get_pieces(), self._report_progress)
@@ -218,7 +229,7 @@ class Replica:
         data = self.unmirrored.contents.get(piece) or read_piece(self.payload_fd, piece)
         return FileRange(PAYLOAD_NAME, piece[0], memoryview(data))
 
-    def export_files(self) -> Iterator[FileRange]:
+    def export_files(self, has_payloads: bool = True) -> Iterator[FileRange]:
         """Return a copy of the replica, without the payload bytes that can be recomputed.
 
         Frames may be appended while it is read. The pieces that they free may then be damaged.
@@ -228,7 +239,7 @@ class Replica:
             list(_export_file(LOG_NAMES[0], self._log.fd, self._log_size)),
             _export_file(ARCHIVE_NAME, self._archive.fd, self._header.archive_size),
             # A damaged piece may still have intact bundles.
-            map(self.export_piece, self.pieces.get_pieces()),
+            map(self.export_piece, self.pieces.get_pieces() if has_payloads else []),
         )
 
     def close(self) -> None:

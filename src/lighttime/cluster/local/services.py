@@ -272,6 +272,7 @@ class HostServices:
             host=layout.get_host_name(self._host),
             spare_addresses=list_addresses(layout.list_spare_hosts(node)),
             other_addresses=list_addresses(list_unplanned_mirror_hosts(layout, has_served)),
+            local_mirror_directory=self._state.mirror_directory / str(node),
             replacement_timeout=layout.failover_timeout / SECOND,
             guard=create_guard(self._state, node, is_mirror=False),
             is_forced=layout.is_forced,

@@ -49,6 +49,7 @@ from lighttime.store.file_io import create_directory
 
 _SUPERVISOR_CHECK_INTERVAL_S: Final = 0.2
 _CONFIRMATION_INTERVAL_S: Final = 0.5
+_STANDBY_CHECK_INTERVAL_S: Final = 0.05  # the next epoch's nodes wait for its confirmation
 _PEER_CHECK_INTERVAL_S: Final = 5.0
 _HOLD_TIMEOUT_RANGE_S: Final = (1.5, 3.0)  # random, so that the hosts rarely compete
 _logger: Final = logging.getLogger(__name__)
@@ -235,7 +236,10 @@ class RunRegistry:
                 host = self.find_run(run_id)
                 assert host is not None
                 if not self._is_serving(host, failover):
-                    self._closed.wait(_CONFIRMATION_INTERVAL_S)
+                    is_active = host.state.active_path.exists()
+                    self._closed.wait(
+                        _CONFIRMATION_INTERVAL_S if is_active else _STANDBY_CHECK_INTERVAL_S
+                    )
                     continue
                 with host.lock:
                     if not self._closed.is_set():

@@ -4,8 +4,9 @@ import contextlib
 import logging
 import math
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from pathlib import Path
 from typing import Final
 
 from msgspec.structs import replace
@@ -24,7 +25,7 @@ from lighttime.emulator.mirror.requests import (
 from lighttime.emulator.mirror.sessions import Connector, MirrorAddress, ServerError, SessionClient
 from lighttime.emulator.mirror.status import MirrorStatus
 from lighttime.store.history import History
-from lighttime.store.layout import FileRange
+from lighttime.store.layout import FileRange, remove_linked_replica
 from lighttime.store.log_format import Member, Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.quorum import OWN_REPLICA, ReplicaState
@@ -43,7 +44,8 @@ class MirrorClient(SessionClient):
     one of two mirrors; see `LinkSet`. `report_progress` is called for each part that is copied in
     either direction, or that a mirror verifies, but not again in a retry. Once `is_stopping`
     returns True, every new session for the frames is a retry. With `is_forced`, recovery needs no
-    read quorum.
+    read quorum. A mirror in `local_mirror_directory`, on `host`, gives its payload file to a store
+    that is copied from it, unless it is a mirror of this epoch too.
     """
 
     def __init__(
@@ -58,6 +60,7 @@ class MirrorClient(SessionClient):
         host: str = "",
         spare_addresses: Sequence[MirrorAddress] = (),
         other_addresses: Sequence[MirrorAddress] = (),
+        local_mirror_directory: Path | None = None,
         replacement_timeout: float = math.inf,
         guard: RestoreGuard | None = None,
         is_forced: bool = False,
@@ -73,6 +76,7 @@ class MirrorClient(SessionClient):
         self._addresses = {
             item.host: item for item in (*previous_addresses, *self._candidates, *other_addresses)
         }
+        self._local_mirror_directory = local_mirror_directory
         self._replacement_timeout = replacement_timeout
         self._guard = guard
         self._is_forced = is_forced
@@ -82,6 +86,7 @@ class MirrorClient(SessionClient):
         self._members = self._initial_members
         self._awaited_hosts: list[str] = []
         self._links: LinkSet | None = None
+        self._payload_fd = -1  # of the store, while `_links` is set
         # A replica lacks these, and the other one may only have been unable to read them.
         self._incomplete_pieces: set[Piece] = set()
 
@@ -116,6 +121,7 @@ class MirrorClient(SessionClient):
             first_sync.set()
 
         first_sync = threading.Event()
+        self._payload_fd = writer.replica.payload_fd
         hosts = [member.host for member in self._members[1:]]
         # Its mirrors come first. If it has only one, the next candidate is to become the second.
         addresses = sorted(self._candidates, key=lambda address: address.host not in hosts)
@@ -143,6 +149,9 @@ class MirrorClient(SessionClient):
 
     def wait_for_redundancy(self) -> None:
         assert self._links is not None
+        # The store and a mirror are complete in this epoch, so no read quorum needs that replica.
+        if self._local_mirror_directory is not None:
+            remove_linked_replica(self._local_mirror_directory, self._payload_fd)
         self._links.wait_for_members()
 
     def fetch_pieces(
@@ -218,7 +227,7 @@ class MirrorClient(SessionClient):
         host: str,
         progress: SessionProgress,
         connection: BlockingConnection,
-    ) -> ReplicaState:
+    ) -> protocol.Opened:
         sequence = state.selection.history.confirmed_sequence
         open_request = replace(
             self._open_request, host=host, nonce=state.nonce, confirmed_sequence=sequence
@@ -227,7 +236,7 @@ class MirrorClient(SessionClient):
             open_request = replace(open_request, term=state.reserve_term())
             reply = open_mirror(connection, open_request, progress)
             if isinstance(reply, protocol.Opened):
-                return reply.replica
+                return reply
             state.term = reply.term + 1
 
     def _compare_mirror(
@@ -238,18 +247,28 @@ class MirrorClient(SessionClient):
         connection: BlockingConnection,
     ) -> None:
         """Fence the mirror on `host`, and copy it if that is all that is pending."""
+
+        def fetch_ranges(has_payloads: bool) -> Iterable[FileRange]:
+            send_message(connection, protocol.Fetch(has_payloads))
+            return track_copy(receive_copy(connection), progress.record_step)
+
         selection = state.selection
         progress.step_count = 0
         try:
-            selection.add_replica(host, self._fence_mirror(state, host, progress, connection))
+            opened = self._fence_mirror(state, host, progress, connection)
         except ServerError as error:
             # Only a mirror that does not exist needs space to open. The other one can commit.
             if not (error.full_disk_error and len(self._initial_members) > 2):
                 raise
-            selection.add_replica(host, ReplicaState())
+            opened = protocol.Opened(ReplicaState(), [])
+        selection.add_replica(host, opened.replica)
         if self._guard is not None and selection.is_store_rolled_back():
             self._guard.mark_disk()
         if self._list_pending_hosts(state) == [host]:
-            send_message(connection, protocol.Fetch())
-            ranges = track_copy(receive_copy(connection), progress.record_step)
-            state.restore_files(ranges, progress.record_step)
+            is_former = host == self._initial_members[0].host and all(
+                address.host != host for address in self._candidates
+            )
+            # A damaged range may be a bad sector, which a copy leaves behind.
+            directory = self._local_mirror_directory
+            source_directory = directory if is_former and not opened.damaged_pieces else None
+            state.restore_files(fetch_ranges, progress.record_step, source_directory)

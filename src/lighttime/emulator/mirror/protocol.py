@@ -94,6 +94,8 @@ class Verifying(_Message):
 class Fetch(_Message):
     """Requests a copy of the mirror's replica."""
 
+    has_payloads: bool = True
+
 
 class FetchPieces(_Message):
     """Replaces `Open`. The reply is a copy of only those `pieces` that the mirror has intact.

@@ -389,7 +389,7 @@ class _Session:
                 self._record_payload_mtime(self._replica)
                 self._staging = None
                 self._acknowledge_frames(self._replica)
-            case protocol.Fetch() if replica:
-                protocol.send_copy(self._connection, replica.export_files())
+            case protocol.Fetch(has_payloads) if replica:
+                protocol.send_copy(self._connection, replica.export_files(has_payloads))
             case _:
                 raise protocol.create_order_error(request)
