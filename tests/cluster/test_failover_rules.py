@@ -127,6 +127,27 @@ def test_a_node_that_moves_home_reads_its_previous_store():
     assert plan_shared_epoch(replace(layout, epoch=1), *arguments).node_hosts == [1, 0]
 
 
+def test_rejoin_leaves_the_largest_stores_until_their_home_has_a_mirror():
+    layout = make_layout("bc", [1, 1, 1, 0], mirror_hosts=[0, 0, 0, 1], home_hosts=[*"aaab"])
+    moved = dict.fromkeys(range(3), 0)
+    inventories = [
+        HostInventory("b", 0, 0, {3: 0}, moved, mirror_sizes={0: 70, 1: 20, 2: 30}),
+        HostInventory("c", 0, 0, moved, {3: 0}),
+        HostInventory("a", mirrors={0: -1}, mirror_sizes={0: 1}),
+    ]
+
+    def plan_hosts(max_copy_size):
+        planned = plan_shared_epoch(
+            layout, list_hosts("bca"), inventories, 0, max_copy_size=max_copy_size
+        )
+        assert 2 in planned.get_replica_hosts(0)
+        return "".join(map(planned.get_host_name, planned.node_hosts))
+
+    assert list(map(plan_hosts, [120, 119, 49])) == ["aaab", "caab", "cacb"]
+    inventories[2] = HostInventory("a", mirrors={0: 0})
+    assert plan_hosts(50) == "aaab"
+
+
 def test_a_pause_of_the_observer_is_not_the_silence_of_other_hosts(monkeypatch):
     layout = make_layout("ab", [0], failover_timeout=10 * SECOND)
     monkeypatch.setattr(FailureDetector, "_probe_host", lambda *_: None)

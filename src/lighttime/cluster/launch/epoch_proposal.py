@@ -4,6 +4,7 @@
 """
 
 import abc
+import math
 import time
 from collections.abc import Mapping
 from typing import Final
@@ -43,6 +44,8 @@ class EpochProposal(abc.ABC):
     by node, which stand for those of a lost disk.
     """
 
+    _max_copy_size: float = math.inf  # see `plan_shared_epoch`
+
     def __init__(
         self,
         layout: Layout,
@@ -80,6 +83,7 @@ class EpochProposal(abc.ABC):
             required_epoch,
             is_forced=is_forced,
             has_failed=self._has_failed,
+            max_copy_size=self._max_copy_size,
         )
 
     def choose_epoch(self, *, force: bool = False, has_failed: bool = False) -> Layout | None:

@@ -28,6 +28,7 @@ from lighttime.cluster.placement import failover as rules
 from lighttime.cluster.placement.epochs import HostInventory, check_host_names
 from lighttime.cluster.placement.failover import Heartbeat
 from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout, Origin
+from lighttime.cluster.placement.shares import MAX_REJOIN_COPY_SIZE
 from lighttime.cluster.remote.heartbeats import FailureDetector
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.plan.errors import InputError
@@ -69,6 +70,8 @@ def _require_daemon(host: Host) -> RemoteHost:
 
 
 class _Proposal(EpochProposal):
+    _max_copy_size = MAX_REJOIN_COPY_SIZE
+
     def _deactivate_host(self, host: Host) -> None:
         _require_daemon(host).suspend_nodes(self._layout.epoch)
 

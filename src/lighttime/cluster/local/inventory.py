@@ -1,8 +1,10 @@
 """Lists the replicas on a host's disk."""
 
 from collections.abc import Collection
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import Final
 
 from lighttime.cluster.durable_files import read_record
 from lighttime.cluster.local.host_state import HostState
@@ -16,7 +18,9 @@ from lighttime.cluster.placement.layout import Assignment
 from lighttime.migrations.host_files import derive_identities
 from lighttime.store.errors import StoreError
 from lighttime.store.identity import NO_EPOCH
-from lighttime.store.layout import CURRENT_NAME, read_active_segment
+from lighttime.store.layout import CURRENT_NAME, PAYLOAD_NAME, read_active_segment
+
+_STAT_BLOCK_SIZE: Final = 512
 
 
 def _locate_files(state: HostState, assignment: Assignment) -> ReplicaFiles:
@@ -63,10 +67,15 @@ def read_inventory(state: HostState) -> HostInventory:
     confirmed_epoch = next(confirmed_epochs, NO_EPOCH)
     start_counts = state.read_start_counts(assignment.get_nodes())
     inventory = HostInventory(
-        name, layout.epoch, served_epoch, {}, {}, confirmed_epoch, start_counts=start_counts
+        *(name, layout.epoch, served_epoch, {}, {}, confirmed_epoch),
+        start_counts=start_counts,
+        mirror_sizes={},
     )
-    for _, is_mirror, identity in replicas:
+    for directory, is_mirror, identity in replicas:
         (inventory.mirrors if is_mirror else inventory.stores)[identity.node] = identity.epoch
+        with suppress(OSError):
+            if is_mirror and (blocks := (directory / CURRENT_NAME / PAYLOAD_NAME).stat().st_blocks):
+                inventory.mirror_sizes[identity.node] = blocks * _STAT_BLOCK_SIZE
     return inventory
 
 

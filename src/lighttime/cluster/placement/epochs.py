@@ -21,6 +21,7 @@ class HostInventory(msgspec.Struct, frozen=True):
     confirmed_epoch: int = NO_EPOCH  # of its newest replica that has a commit under the clock
     is_continuous: bool = False  # its daemon has not restarted since it received `epoch`
     start_counts: dict[int, int] = {}  # by node of its assignment
+    mirror_sizes: dict[int, int] = {}  # by node: the disk space of its mirror's payloads, if any
 
 
 def merge_start_counts(

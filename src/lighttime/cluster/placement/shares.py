@@ -1,12 +1,18 @@
 """Gives a host that has returned, or was added, its share of the nodes. It does no I/O."""
 
+import math
+from collections import Counter
 from collections.abc import Collection
+from typing import Final
 
 from msgspec.structs import replace
 
 from lighttime.cluster.placement.epochs import HostInventory, plan_epoch
 from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.store.identity import NO_EPOCH
+
+# Of payloads that a rejoining host fetches while all clients wait: 2 s at 1 Gbit/s.
+MAX_REJOIN_COPY_SIZE: Final = 256 << 20
 
 
 def can_move_nodes(layout: Layout) -> bool:
@@ -21,6 +27,27 @@ def _demote_stores(inventory: HostInventory, nodes: Collection[int]) -> HostInve
     return replace(inventory, stores=stores, mirrors=mirrors)
 
 
+def _limit_moves(
+    moves: dict[int, str], inventories: list[HostInventory], epoch: int, max_copy_size: float
+) -> dict[int, str]:
+    """Drop the largest of `moves` until no host must fetch over `max_copy_size` payload bytes."""
+    holders = {inventory.name: inventory.mirrors for inventory in inventories}
+
+    def get_copy_size(node: int) -> int:
+        if holders.get(moves[node], {}).get(node, NO_EPOCH) >= epoch:
+            return 0
+        current = (item for item in inventories if item.mirrors.get(node, NO_EPOCH) >= epoch)
+        return max((item.mirror_sizes.get(node, 0) for item in current), default=0)
+
+    totals: Counter[str] = Counter()
+    kept_moves = {}
+    for size, node in sorted((get_copy_size(node), node) for node in moves):
+        totals[moves[node]] += size
+        if totals[moves[node]] <= max_copy_size:
+            kept_moves[node] = moves[node]
+    return kept_moves
+
+
 def plan_shared_epoch(
     layout: Layout,
     hosts: list[HostEntry],
@@ -29,12 +56,14 @@ def plan_shared_epoch(
     *,
     is_forced: bool = False,
     has_failed: bool = False,
+    max_copy_size: float = math.inf,
 ) -> Layout:
     """Return the result of `plan_epoch`, with each node on its home host if `hosts` has that.
 
     The nodes of a run that fits one host stay where they are, since a move would gain nothing.
     So do nodes with stores, unless the last epoch has started and not failed: a node's watermark
-    may show a rollback, and stays on its host.
+    may show a rollback, and stays on its host. A node that would exceed its home's `max_copy_size`
+    gets a mirror there, which is copied while the run continues, and moves in a later epoch.
     """
     planned = plan_epoch(layout, hosts, inventories, required_epoch, is_forced=is_forced)
     if not can_move_nodes(layout):
@@ -46,6 +75,7 @@ def plan_shared_epoch(
         for node, home in enumerate(homes)
         if home in worker_names and home != planned.get_host_name(planned.node_hosts[node])
     }
+    moves = _limit_moves(moves, inventories, required_epoch, max_copy_size)
     is_verified = required_epoch == NO_EPOCH or (required_epoch == layout.epoch and not has_failed)
     if moves and len(set(homes)) > 1 and is_verified and not planned.is_forced:
         members = {host.name: host for host in (*layout.hosts, *hosts)}
