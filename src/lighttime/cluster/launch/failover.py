@@ -271,11 +271,15 @@ class Failover:
         """Return the names of the members whose silence will probably last until the timeout."""
         return self._detector.list_silent_hosts(_LEASE_SHARE) if self._detector else frozenset()
 
-    def has_returned_hosts(self) -> bool:
-        """Return whether a removed host answers, so that a rejoin will probably follow."""
+    def expects_epoch(self) -> bool:
+        """Return whether a host of the epoch is suspected, or a removed one answers again."""
         state, detector = self._state, self._detector
-        names = detector.get_heartbeats() if detector else {}
-        return state is not None and any(host.name in names for host in state.layout.lost_hosts)
+        if state is None or detector is None:
+            return False
+        suspected_names, heartbeats = self.list_suspected_hosts(), detector.get_heartbeats()
+        return any(host.name in suspected_names for host in state.layout.hosts) or any(
+            host.name in heartbeats for host in state.layout.lost_hosts
+        )
 
     @contextlib.contextmanager
     def guard_requests(self, hosts: list[RemoteHost]) -> Iterator[None]:

@@ -244,6 +244,8 @@ class RunRegistry:
                 with host.lock:
                     if not self._closed.is_set():
                         host.restart_supervisor()
+                if failover.expects_epoch():
+                    self.spare_supervisor.prepare_process()
                 update_old_disk_marker(host.state)
                 previous_version, held_version = held_version, host.get_held_version()
                 is_new_hold = held_version != previous_version
@@ -412,8 +414,6 @@ class RunRegistry:
 
         # A request to a lost host would delay the next epoch until its timeout.
         suspected_names = failover.list_suspected_hosts() & {entry.name for entry in layout.hosts}
-        if suspected_names or failover.has_returned_hosts():
-            self.spare_supervisor.prepare_process()
         daemons = [RemoteHost(entry, self.key, layout.run_id) for entry in layout.hosts]
         for daemon in daemons:
             if daemon.entry.name in suspected_names:
