@@ -1,7 +1,7 @@
 """Reads the files of many nodes in new interpreters, one per core.
 
-In a daemon, each system call would wait for the GIL, which reconnecting nodes keep busy. A daemon
-has threads, so it cannot fork. See journal/recovery-scans.md.
+Threads would share the GIL with each other and with a daemon's connections, and a process with
+threads cannot fork safely. See journal/recovery-scans.md.
 """
 
 import os
