@@ -20,6 +20,7 @@ from lighttime.store.errors import DivergedError, FencedError, StoreError
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity
 from lighttime.store.ledger_archive import read_ledger_chunks
 from lighttime.store.quorum import ReplicaSelection
+from lighttime.transport import retry_log
 from tests.support.cluster import wait_until
 from tests.support.mirror_faults import SLOW_SYNC_SECONDS, create_guard, serve_faulty_mirrors
 from tests.support.mirror_host import KEY, MirrorHost, list_child_pids
@@ -359,3 +360,27 @@ def test_change_of_members_reaches_a_mirror_only_after_the_store(replicas, monke
         wait_until(lambda: store._writer.is_counted("d"), "the spare is a member")
     replicas.set_fault("b", "dead", False)
     assert len(are_synced) > 2 and all(are_synced)
+
+
+def test_recovery_names_a_failing_mirror_although_the_others_answer(
+    replicas, tmp_path, monkeypatch
+):
+    """No failover removes a host until a node reports that it waits for it."""
+
+    def connect_mirror(client, address, **options):
+        nonlocal timeout_count
+        if address.host == "b" and "b" not in replicas.status.awaited_hosts:
+            timeout_count += 1
+            assert timeout_count < 10
+            raise TimeoutError("timed out")
+        return connect_directly(client, address, **options)
+
+    with replicas.open_new_store():
+        pass
+    (tmp_path / "a.version").unlink()
+    timeout_count, connect_directly = 0, MirrorClient._connect_mirror
+    monkeypatch.setattr(retry_log, "monotonic", lambda: time.monotonic() + 5 * timeout_count)
+    monkeypatch.setattr(MirrorClient, "_connect_mirror", connect_mirror)
+    replicas.verify_recovery("a")
+    assert timeout_count == 1
+    assert not replicas.status.awaited_hosts

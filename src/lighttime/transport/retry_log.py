@@ -1,6 +1,7 @@
 """Rate-limited warnings about an operation that is retried without a limit."""
 
 import logging
+from collections.abc import Callable, Iterable
 from time import monotonic
 from typing import Final
 
@@ -39,3 +40,26 @@ class RetryLog:
             _logger.warning("%s succeeded after %d failures", self._operation, self._failure_count)
         self._failure_count = 0
         self._reason = ""
+
+
+class OutageTracker:
+    """Times each target's outage from the start of its first failed attempt.
+
+    A `RetryLog` for several targets is reset by each success, and ignores the first timeout.
+    """
+
+    def __init__(self) -> None:
+        self._outages: dict[str, tuple[float, str]] = {}  # by target: its start, and the last error
+
+    def attempt_operation(self, target: str, operation: Callable[[], str]) -> bool:
+        """Return whether `operation` has succeeded. It returns the reason of a failure, or ""."""
+        start_time, _ = self._outages.pop(target, (monotonic(), ""))
+        if reason := operation():
+            self._outages[target] = start_time, reason
+        return not reason
+
+    def describe_lasting_outage(self, targets: Iterable[str]) -> str:
+        """Return the error of one of `targets` that has failed for `FIRST_WARNING_SECONDS`."""
+        outages = (self._outages[target] for target in targets if target in self._outages)
+        max_time = monotonic() - FIRST_WARNING_SECONDS
+        return next((reason for start_time, reason in outages if start_time <= max_time), "")

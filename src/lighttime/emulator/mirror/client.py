@@ -32,6 +32,7 @@ from lighttime.store.quorum import OWN_REPLICA, ReplicaState
 from lighttime.store.recovery import RecoveryState
 from lighttime.store.restore_guard import RestoreGuard
 from lighttime.transport.blocking import BlockingConnection
+from lighttime.transport.retry_log import OutageTracker
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -198,10 +199,18 @@ class MirrorClient(SessionClient):
         list_alternatives: Callable[[], list[str]],
     ) -> None:
         """Run sessions until none is pending. While all those fail, also try the alternatives."""
+
+        def visit_host(host: str) -> str:
+            address, session = self._addresses[host], partial(run_session, host)
+            return "" if self._attempt_session(address, session, connect) else self.last_error
+
+        outages = OutageTracker()
         while (hosts := list_pending()) and not self._closing.is_set():
             self._awaited_hosts = hosts
+            if reason := outages.describe_lasting_outage(hosts):
+                self._report_outage(reason)
             if any(
-                self._attempt_session(self._addresses[host], partial(run_session, host), connect)
+                outages.attempt_operation(host, partial(visit_host, host))
                 for host in dict.fromkeys([*hosts, *list_alternatives()])
             ):
                 self._record_success()
