@@ -47,6 +47,14 @@ def test_plan_update_is_listed_with_its_changes(tmp_path):
     assert len(get_block(page, "Plan updates").rows) == 1
 
 
+def test_redundant_plan_update_is_listed_without_changes(tmp_path):
+    contacts = make_bidirectional_contacts("a", "b", 0, 600)
+    page = create_page(tmp_path, contacts, [make_flow("a", "b")], plan_updates=[(150, contacts)])
+    assert get_callout(page, "Plan updates").evidence == [
+        "At T+0:02:30, an update for all nodes changed no contact time."
+    ]
+
+
 def test_backlog_and_its_expired_rows_are_stated(tmp_path):
     (tmp_path / "plan.csv").write_text(
         "from,to,start,end,rate_bps,delay\na,b,0,900,1e6,1\nb,a,0,900,1e6,1"

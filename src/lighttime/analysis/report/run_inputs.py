@@ -29,13 +29,15 @@ def _describe_contact_time(run: FinishedRun, table: ContactTable) -> str:
 def tabulate_plan_updates(run: FinishedRun) -> TextTable:
     """Compare the remaining contacts of each update with the plan that its first node knew."""
     rows = []
-    for update in run.run_config.revisions[1:]:
+    revisions = run.run_config.revisions
+    for index, update in enumerate(revisions[1:], 1):
         if update.time >= run.reached_time:
             continue
-        known = run.run_config.list_revisions(update.nodes[0] if update.nodes else 0)
+        node = update.nodes[0] if update.nodes else 0
+        known = next(item for item in reversed(revisions[:index]) if item.informs_node(node))
         before, after = (
             clip_to_period(revision.contacts, update.time, run.plan.end)
-            for revision in (known[known.index(update) - 1], update)
+            for revision in (known, update)
         )
         rows.append(
             (
