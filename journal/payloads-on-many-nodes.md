@@ -40,7 +40,8 @@ The rest of the doubled CPU time is the bookkeeping of extents and locations, in
 - **Syncs by size.** A node that has released 32 MB, or 2 MB per neighbor, within a period commits and asks its unsynced neighbors to sync. It confirms
   the releases as soon as it sees those syncs, and does not pause. A node that was asked polls its sync at growing intervals instead of every 2 ms.
 - **A limit on writeback.** On a host with over 48 nodes, eight at a time pass their payload pages to the disk. The `fdatasync` that follows is outside the
-  limit, so that flushes still merge.
+  limit, so that flushes still merge. Under load, 0.04 main threads then waited for a page's lock, instead of 0.13.
+- **[Threads and streams](#threads-for-large-transfers)** for more than 32 nodes, if the transfers are large.
 
 ## Measurements
 
@@ -69,9 +70,24 @@ The first three are in `experiments/deferred_payload_work.patch`.
 | Free an extent at the time of its last release, instead of its commit's | With the prompt confirmation, 10.0 and 10.5 GB of lunar files against 11.2 GB, in the same time. Not worth a subtler custody rule. |
 | Slabs of up to 1 MB, for adjacent writes | Never measured alone, so not kept. |
 | A third of the request size; half of the period | 8.4 and 8.9 GB of files; the replay took 22.9 and 22.2 s against 23.0 s, with 3% to 8% more CPU time. |
-| [Threads and streams](payload-mover.md) on all 1,000 nodes | The lunar replay took 31.5 s against 35.2 s, and the whole run 42.3 s against 43.4 s. It needs 2.7 to 4.8 GB more memory, since a process with threads discards no pages. On `multihomed`, a grant took 343 µs against 256 to 303 µs, under load. |
+| [Threads and streams](payload-mover.md) on `multihomed` | A grant took 343 µs against 256 to 303 µs, under load. |
+
+## Threads for large transfers
+
+Each byte of the lunar plan passes an orbiter, the one station in view and a center. They run in turn, and each spends 1.5 to 1.8 s per GB, so their times add up.
+Threads overlap these hops. A short run understates the gain, because new space is a larger part of it.
+
+| Lunar plan, the replay's end; the whole run, s | Bytes in frames | On threads |
+|---|---|---|
+| 8 h, idle VM | 35.2; 43.4 | 31.5; 42.3 |
+| 14 h, alternating, load average 60 to 160 | 70.2, 66.3; 78.6, 73.2 | 55.2, 51.7; 62.2, 60.5 |
+
+They cost 2.7 to 4.8 GB of memory, since a process with threads discards no pages, and a thread per used link. So a run takes them only if its mean range of submissions
+exceeds 64 kB, and they need at most a quarter of the machine's memory and tasks. The lunar plan has 80 kB per submission and `multihomed` 9 kB; the crossover between them was not measured.
 
 ## What binds now
+
+These runs had their bytes in the frames.
 
 | One run, idle VM, seed 111, with deferred work | Wall, s | Replayed; closed, s | Cores: user, kernel, disk, idle | Busiest nodes, CPU s | Written; files, GB |
 |---|---|---|---|---|---|
@@ -79,9 +95,8 @@ The first three are in `experiments/deferred_payload_work.patch`.
 | Lunar day, real | 114.4 | 106.8; 111.9 | 8%, 7%, 22%, 62% | Two centers, 17 each; stations, 14 each | 123; 12.9 |
 | `multihomed`, 6 h, real | 33.3 | 26.9; 30.0 | 36%, 15%, 8%, 40% | Two roots, 10 each (virtual: 7) | 17.8; 6.1 |
 
-**The lunar day misses its target** of 22 + 1.5 × 34 = 73 s. Each byte passes an orbiter, the one station in view and a center. They run in turn, and each receives, writes and
-reads at 1.5 to 1.8 s per GB: the centers' 34 s and the stations' 42 s alone are most of the replay. Threads would overlap these hops. They gained a tenth of a short replay,
-of which new space is a larger part, and were not measured on a day. They need a mover with one thread per node, which ends when it is idle.
+**The lunar day misses its target** of 22 + 1.5 × 34 = 73 s. With threads it was not measured; a fifth less is about 92 s. They reached 1.5 GB/s on a shared disk, and nine Halcyon nodes reach
+2.0 to 2.6 GB/s on an idle one, against a floor of 3.6 GB/s for eight files with few syncs. The 13 GB of files are still new space once, and returning them takes 5 s.
 
 Six hours of `multihomed` are at their target of 26.5 + 1.5 × 4.7 = 33.5 s, or up to 6% above it. The fixed start-up flatters a short run; neither its day nor a week was measured.
 

@@ -83,6 +83,7 @@ class NodeContext:
     epoch: int = 0
     has_left_fast_forward: bool = False  # any paced run: its clock has started, or may at any time
     host_directory: Path = Path(os.devnull)  # has the changed inputs; the default has none
+    has_large_transfers: bool = False  # and the machine has room for the threads that move them
 
     def count_local_nodes(self) -> int:
         return len(self.routes) - self.routes.count(self.table.coordinator)

@@ -197,7 +197,7 @@ def _can_use_movers(context: NodeContext) -> bool:
         and run_config.speed is None
         and run_config.capture is None
         and not run_config.crashes
-        and node_count <= payload_mover.MAX_NODE_COUNT
+        and (node_count <= payload_mover.MAX_NODE_COUNT or context.has_large_transfers)
         and context.routes[:node_count] == list(range(node_count))
     )
 

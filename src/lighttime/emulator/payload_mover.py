@@ -29,7 +29,7 @@ from lighttime.store.file_io import write_range
 from lighttime.store.interface import PayloadRange
 from lighttime.transport.local_sockets import LossHandler
 
-# More nodes keep all cores busy without the threads.
+# More nodes use the threads only if their transfers are large.
 MAX_NODE_COUNT: Final = 32
 _RECEIVE_SIZE: Final = 1 << 20
 _MAX_BATCH_COUNT: Final = 256

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from lighttime.cluster.local.deleted_stores import get_memory_watermark_path
 from lighttime.cluster.local.host_state import HostState, NodeStatus
+from lighttime.cluster.local.large_transfers import should_move_on_threads
 from lighttime.cluster.local.mirroring import create_guard, record_mirror_status
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Assignment
@@ -90,6 +91,9 @@ class HostServices:
         is_unpaced = self._run_config.speed is None
         node_count = self._layout.node_hosts.count(self._host)
         self._writeback_limit = create_writeback_limit(node_count) if is_unpaced else None
+        plan, settings = self._run_config.plan, self._run_config.settings
+        moves_payloads = is_unpaced and self._run_config.payload_mode == "real"
+        self._has_large_transfers = moves_payloads and should_move_on_threads(plan, settings)
         self._table = SyncTable(state.runtime_directory, len(self._layout.node_hosts))
         self._routes = [
             node if host == self._host else self._table.coordinator
@@ -140,6 +144,7 @@ class HostServices:
                 open_store=partial(self._open_store, node, status),
                 is_store_disposable=self._is_store_disposable(node),
                 checkpoints=self._checkpoints,
+                has_large_transfers=self._has_large_transfers,
                 can_roll_back=self.can_roll_back,
                 run_id=self._layout.run_id,
                 epoch=self._layout.epoch,
