@@ -67,3 +67,9 @@ the machine (65 to 310) and its disk, which decided the tails. The measurement m
 | Both at once, with a saturated disk, p99 | 109%, 15%, 92% | 105%, 17%, 100% |
 
 [Frames that die with their sender](bugs/open-unsent-frames-at-a-kill.md) remain a loss.
+
+## History checks
+
+Two on one machine passed (100 faults; seeds 11 and 13). With `--daemons 3 --failover 5 --faults 30` on three cores, seeds 12 and 14 passed. Seed 15 failed
+`failover-time` only: one failover served clients 10.4 s after the timeout, against a limit of 10 s and a median of 4.9 s. Other work saturated the disk when
+that run began; the cause was not traced.

@@ -22,13 +22,13 @@ CLIENT_PAYLOAD = bytes(range(256)) * 400
 class OnlyPass:
     """A run whose only contact, which is lossy, has ended long before its data arrives."""
 
-    def __init__(self, testbed, *options, has_client=True):
+    def __init__(self, testbed, *options, has_client=True, has_flow=True):
         self.directory = testbed.directory / "run"
         self._testbed = testbed
         self._has_client = has_client
         contacts = make_bidirectional_contacts("orbiter", "earth", 30, PASS_END_S, 1e6, 1300, 1e-9)
         flow = make_flow("orbiter", "earth", name="images", count=BUNDLE_COUNT, interval=10)
-        scenario = make_scenario(contacts, [flow], end=1500)
+        scenario = make_scenario(contacts, [flow] if has_flow else [], end=1500)
         write_files(testbed.directory / "plan", format_scenario(scenario))
         self.launcher = testbed.start_command("run", "plan", "--out", "run", "--speed", 1, *options)
         cluster.wait_for_status(self.directory, "running")
@@ -76,6 +76,14 @@ def test_frames_that_arrive_after_a_kill_are_received(testbed, names):
     only_pass = OnlyPass(testbed)
     only_pass.kill_nodes(*names)
     only_pass.check_delivery()
+
+
+def test_ledger_of_a_killed_sender_has_the_transmissions_after_its_client_has_closed(testbed):
+    only_pass = OnlyPass(testbed, has_flow=False)  # a later submission would commit
+    only_pass.kill_nodes("orbiter")
+    run = only_pass.finish_run()
+    orbiter = [node.name for node in run.plan.nodes].index("orbiter")
+    assert run.read_records(schema.TRANSMIT, orbiter).data_size.sum() > len(CLIENT_PAYLOAD)
 
 
 def test_frames_of_a_fast_forward_survive_a_kill(testbed):

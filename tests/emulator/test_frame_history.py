@@ -13,12 +13,15 @@ from lighttime.emulator.node_loop import find_earliest_departure
 from lighttime.emulator.sync.frame_codec import FRAME_FORMAT
 from lighttime.emulator.sync.frame_message import HEADER_SIZE, OutboundMessage
 from lighttime.ledger import schema
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import NORMAL, SECOND
+from lighttime.protocol.bp.header import Header, make_stream
+from lighttime.protocol.custody.backlog_table import MIN_BACKLOG_COUNT
 from lighttime.scenario.run_config import Crash
 from lighttime.store.memory import MemoryStore
 from tests.emulator.test_frame_codec import make_frames
 from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from verification.fault_simulation import acknowledge_frames, check_seed, read_rows
+from verification.simulated_clients import store_submission
 
 BUNDLE_COUNT = 100
 SENDER, RECEIVER = 0, 1
@@ -129,6 +132,26 @@ def test_frames_that_die_with_their_sender_reach_a_receiver_that_keeps_running()
     del simulation._send_frame
     kill_node(simulation, SENDER)
     assert count_delivered(simulation) == BUNDLE_COUNT
+
+
+def test_restarted_sender_continues_the_transfers_of_a_backlog_of_client_bundles():
+    run_config = make_run_config(make_bidirectional_contacts("a", "b", 10, 110, 4e4, 600), end=2000)
+    simulation = Simulation(run_config, [MemoryStore(), MemoryStore()])
+    for node in simulation.nodes:
+        node.start_frame_history(0)
+    simulation.run_until(SECOND)
+    node, stream = simulation.nodes[SENDER], make_stream(schema.CLIENT_STREAM, SENDER, RECEIVER)
+    count = MIN_BACKLOG_COUNT + 44
+    for origin in range(count):
+        header = Header(stream, 0, 7, 1, 7, 0, 7, NORMAL, origin, 0, 3000 * SECOND, 1000, 0, 1000)
+        store_submission(node, header, node.agent.admission.allocate_sequence(stream), 1000, SECOND)
+    node.commit_if_requested()
+    simulation.schedule_node(SENDER, node.get_next_time())
+    commit_nodes(simulation, 60)
+    kill_node(simulation, SENDER)
+    simulation.run_until(run_config.plan.end)
+    assert not audit_ledgers(run_config, simulation.close()).violations
+    assert (read_rows(simulation.stores[RECEIVER])[:, 1] == schema.STORE).sum() == count
 
 
 def test_acknowledged_frames_leave_the_store():

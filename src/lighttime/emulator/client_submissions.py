@@ -126,6 +126,7 @@ class ClientSubmissions:
         name = _get_key_name(service, key)
         if name in journal.values:
             journal.set_value(name, ())
+            journal.needs_commit = True  # no later ledger row is durable before a commit point
 
     def _check_offer(self, offer: Offer) -> Failure | None:
         nodes = self._plan.nodes

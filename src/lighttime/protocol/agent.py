@@ -124,7 +124,7 @@ class Agent:
 
     def _resume_transfers(self, is_enabled: bool) -> bool:
         """Continue or delete each `TransferRecord`. Return whether ranges may have been split."""
-        records = read_transfers(self.journal)
+        records = read_transfers(self.journal.values)
         for record in records:
             if not (is_enabled and self._get_neighbor(record.peer).resume_transfer(record)):
                 delete_transfer(self.journal, record.session)

@@ -4,12 +4,14 @@ from itertools import pairwise
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lighttime.ledger.schema import CLIENT_STREAM, STREAM_KIND_SHIFT
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.model import IntArray, Plan
-from lighttime.protocol.bp.header import PACKED_FIELDS
+from lighttime.protocol.bp.header import PACKED_FIELDS, unpack_header
 from lighttime.protocol.custody.recovery import DurableState
+from lighttime.protocol.custody.transfer_records import read_transfers
 from lighttime.protocol.link_policy import LinkPolicy
 
 # Fewer bundles than this are restored individually. Not `Final`, so that tests can change it.
@@ -50,6 +52,8 @@ class BacklogTable:
 
         is_lazy = (headers["origin"] <= now) & ~self._is_local
         is_lazy[self._find_ready_rows(state.delivered)] = True
+        if "down_until" not in state.values:  # a scripted crash ends the stored transfers
+            self._exclude_transfers(state, is_lazy)
         if np.count_nonzero(is_lazy) < MIN_BACKLOG_COUNT:
             is_lazy[:] = False
         self.rows: IntArray = np.flatnonzero(is_lazy)
@@ -85,6 +89,16 @@ class BacklogTable:
             for rows in _group_rows(self.rows, keys, order_keys)
             for start in range(0, len(rows), MAX_SLICE_COUNT)
         ]
+
+    def _exclude_transfers(self, state: DurableState, is_lazy: NDArray[np.bool_]) -> None:
+        """Clear `is_lazy` for the bundles of stored transfers, which continue at the start."""
+        sequences: dict[int, list[int]] = {}  # by stream
+        for record in read_transfers(state.values) if len(is_lazy) else []:
+            for entry in record.block.entries:
+                stream = unpack_header(entry.packed_header).stream
+                sequences.setdefault(stream, []).append(entry.first)
+        for stream, numbers in sequences.items():
+            is_lazy[(self.headers["stream"] == stream) & np.isin(self.index.sequences, numbers)] = 0
 
     def _find_ready_rows(self, delivered: dict[int, list[int]]) -> IntArray:
         """Return the unfragmented submissions that wait for a receiver at this node."""

@@ -9,6 +9,7 @@ from typing import Final
 
 from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.custody.journal import Journal
+from lighttime.protocol.custody.records import Values
 
 _PREFIX: Final = "transfer-1/"  # with the number of the format
 _FIELD_COUNT: Final = 8
@@ -46,10 +47,10 @@ def delete_transfer(journal: Journal, session: int) -> None:
     journal.set_lazy_value(f"{_PREFIX}{session}", ())
 
 
-def read_transfers(journal: Journal) -> list[TransferRecord]:
+def read_transfers(values: Values) -> list[TransferRecord]:
     """Return the stored transfers, in the order of their sessions."""
-    values = [words for name, words in journal.values.items() if name.startswith(_PREFIX)]
-    return sorted([_decode_record(words) for words in values], key=lambda record: record.session)
+    records = [_decode_record(words) for name, words in values.items() if name.startswith(_PREFIX)]
+    return sorted(records, key=lambda record: record.session)
 
 
 def _decode_record(words: tuple[int, ...]) -> TransferRecord:
