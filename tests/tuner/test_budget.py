@@ -91,3 +91,14 @@ def test_budget_ends_the_pilot_run(tune, monkeypatch):
     result = tune(scenario, budget_seconds=1e-9)
     assert plan_times == [0]
     assert result.get_exit_status() == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/open-short-budget-discards-verdict.md"
+)
+def test_repetition_with_a_short_budget_keeps_the_verdict(tune):
+    contacts = make_bidirectional_contacts("a", "b", 0, 9000, 1e6, 1)
+    flows = [make_flow("a", "b", count=20, interval=100)]
+    scenario = make_scenario(contacts, flows, faults=[make_fault("a", "b", loss=0.1)])
+    expected = list_verdicts(tune(scenario, budget_seconds=1e7))
+    assert list_verdicts(tune(scenario, budget_seconds=1e-9)) == expected
