@@ -40,11 +40,13 @@ def replace_host(cluster, testbed):
     script_path.write_text(script)
 
 
-def test_audit_asks_a_host_whose_name_a_replacement_has(restored_cluster, testbed):
+@pytest.mark.parametrize("has_launcher", [False, True])
+def test_audit_asks_a_host_whose_name_a_replacement_has(restored_cluster, testbed, has_launcher):
     replace_host(restored_cluster, testbed)
-    restored_cluster.launcher.kill()
-    # The replacement shares this machine, so it could read the old directory too.
-    update_manifest(restored_cluster.run_directory, former_directories={})
+    if not has_launcher:
+        restored_cluster.launcher.kill()
+        # The replacement shares this machine, so it could read the old directory too.
+        update_manifest(restored_cluster.run_directory, former_directories={})
     assert "have diverged" in testbed.run_command("stop", "run", expected_status=1)
 
 

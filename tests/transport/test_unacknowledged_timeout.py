@@ -37,8 +37,10 @@ def connections(monkeypatch):
 def test_peer_that_acknowledges_but_does_not_read_stays_connected(connections):
     """The peer is a paused receiver, or a mirror whose disk stalls."""
     sender, receiver, executor = connections
+    sender.set_unacknowledged_timeout(0.3)
     sending = executor.submit(sender.send, LARGE_MESSAGE)
-    if wait([sending], timeout=8).done:  # the receiver is paused meanwhile
+    # The receiver is paused meanwhile, and the interval of the window probes doubles to over 10 s.
+    if wait([sending], timeout=30).done:
         sending.result()
     assert receiver.receive() == LARGE_MESSAGE
 
