@@ -29,6 +29,7 @@ from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS
 from lighttime.emulator.sync.table import PROMISED_ROUND_COUNT, STARTED_ROUND_COUNT
 from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
 from lighttime.plan.model import ContactTable
+from lighttime.protocol.custody.transfer_records import store_sent_time
 
 # No event runs while this many payload bytes wait for a commit. Sockets are always read.
 MAX_HELD_BYTES: Final = 32_000_000
@@ -335,6 +336,8 @@ class NodeLoop:
             return
         committer = self.node.committer
         time: int = self._status.row[STATUS_PLAN_TIME]
+        if not self._held_messages and not self._sync.is_blocked():
+            store_sent_time(self.node.agent.journal, time)
         if self._pacer.request_clock_commit(time, time - self.node.now):
             committer.paced_time = time
             committer.write_commit(self.node.now, False)
