@@ -75,6 +75,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [node-memory](node-memory.md) | Memory and cold wake-ups of 1,000 processes |
 | [node-pauses](node-pauses.md) | Pauses of single nodes |
 | [one-planner](one-planner.md) | One planning rule |
+| [paced-recovery](paced-recovery.md) | Recovery of 1,000 paced nodes |
 | [page-scope](page-scope.md) | A page shows what happened |
 | [pass-search](pass-search.md) | Which passes to request, and which to release |
 | [path-schedules](path-schedules.md) | Path bound and schedules |
