@@ -41,7 +41,7 @@ MANY_WEEKS = 300, 2000, 30, 1e6, 3600, 3000, 25_920
     ("chain", "payload_mode", "field", "measured_megabytes"),
     [
         (ONE_FILE, "real", "expected_disk_bytes", 1294),
-        (ONE_FILE, "virtual", "expected_disk_bytes", 14),
+        (ONE_FILE, "virtual", "expected_disk_bytes", 1.4),
         (ONE_FILE, "real", "expected_memory_bytes", 289),
         (MANY_FILES, "real", "expected_disk_bytes", 1930),
         (MANY_FILES, "real", "in_process_memory_bytes", 1042),

@@ -274,3 +274,16 @@ def test_free_extents_keep_their_storage_until_the_disk_fills(store, tmp_path, m
     monkeypatch.setattr(os, "fstatvfs", lambda _: disk)
     store.trim_free_extents()
     assert get_disk_usage(tmp_path) == usage - size
+
+
+def test_store_without_a_reserve_allocates_little_more_than_its_content(tmp_path):
+    def measure_store(directory, needs_reserve):
+        for _ in range(2):  # it is created, and then opened
+            with closing(DiskStore(directory, needs_reserve=needs_reserve)) as store:
+                store.recover()
+                store.commit(b"record", b"rows", snapshot=True, wait=True)
+        assert b"".join(read_ledger_chunks(directory)) == b"rowsrows"
+        return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+
+    assert measure_store(tmp_path / "reserved", True) > 3 << 20
+    assert measure_store(tmp_path / "unreserved", False) < 1 << 20

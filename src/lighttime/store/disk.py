@@ -53,7 +53,8 @@ class DiskStore:
     `watermark_path`, was last complete before `required_epoch`, or is empty despite
     `expect_existing`, unless `replicator` can restore it from the mirror. The store of a paced run
     has an `identity`, and its commits count as confirmed once `is_clock_running` returns True.
-    `report_progress` is called for each part that `recover` or `close` verifies.
+    `report_progress` is called for each part that `recover` or `close` verifies. A store that never
+    has payloads frees no space on a full disk, so it `needs_reserve` for no commit.
     """
 
     _writer: LogWriter
@@ -73,6 +74,7 @@ class DiskStore:
         checks_client_frames: bool = True,
         is_clock_running: Callable[[], bool] = _is_always_running,
         report_progress: Callable[[], None] = ignore_progress,
+        needs_reserve: bool = True,
     ) -> None:
         assert (replicator is None and witness is None) or identity is not None
         self._directory = directory
@@ -89,6 +91,7 @@ class DiskStore:
         self._watermark_frame = NO_FRAME  # before the recovery
         self._is_clock_running = is_clock_running
         self._report_progress = report_progress
+        self._needs_reserve = needs_reserve
         self._resources = ExitStack()
         self._is_open = False
         self._restored_marker: Path | None = None
@@ -201,6 +204,7 @@ class DiskStore:
             required_sequence,
             self._report_progress,
             None if stored is None else self._preserve_commits,
+            self._needs_reserve,
         )
         state.witnessed_frames.update(frames)
         return state

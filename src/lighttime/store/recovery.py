@@ -29,7 +29,10 @@ def record_term(directory: Path, term: int) -> None:
 
 
 class RecoveryState:
-    """The local replica during recovery. `ReplicaSelection` and `LogWriter` have the parameters."""
+    """The local replica during recovery.
+
+    `ReplicaSelection`, `LogWriter` and `Replica` have the parameters.
+    """
 
     def __init__(
         self,
@@ -40,14 +43,16 @@ class RecoveryState:
         required_sequence: int,
         report_progress: Callable[[], None],
         preserve_commits: Callable[[Replica, int], None] | None = None,
+        needs_reserve: bool = True,
     ) -> None:
         self._directory = directory
+        self._needs_reserve = needs_reserve
         self._preserve_commits = preserve_commits
         self._replica: Replica | None = None
         self._corruption: CorruptStoreError | None = None
         self.restored_marker = directory / layout.CURRENT_NAME / RESTORED_NAME
         try:
-            self._replica = open_replica(directory, report_progress)
+            self._replica = open_replica(directory, report_progress, needs_reserve)
             self._check_payload_size()
         except CorruptStoreError as error:
             self.close()
@@ -138,7 +143,7 @@ class RecoveryState:
             incarnations = [] if epoch is None else self.list_incarnations(history, epoch)
             self.close()
             history = History(incarnations, self.term, history.sequence + 1, 0, self.members)
-            self._replica = create_replica(self._directory, history)
+            self._replica = create_replica(self._directory, history, self._needs_reserve)
         return self._replica
 
     def list_incarnations(self, history: History, epoch: int) -> list[Incarnation]:

@@ -61,10 +61,17 @@ EMPTY_VERSION: Final = Version(0, 0)
 
 
 class Replica:
-    """Opens the files in `files_directory`, and verifies all but the payloads. Not thread-safe."""
+    """Opens the files in `files_directory`, and verifies all but the payloads. Not thread-safe.
+
+    With `needs_reserve`, the logs and the archive keep `RESERVE_SIZE` allocated ahead, in which a
+    node commits the releases that free its payloads on a full disk.
+    """
 
     def __init__(
-        self, files_directory: Path, report_progress: Callable[[], None] = ignore_progress
+        self,
+        files_directory: Path,
+        report_progress: Callable[[], None] = ignore_progress,
+        needs_reserve: bool = True,
     ) -> None:
         index, segment = layout.read_active_segment(files_directory)
         self.files_directory = files_directory
@@ -76,6 +83,7 @@ class Replica:
         self.pieces = PieceTable()
         self.unmirrored = UnmirroredPieces()
         self.has_reserve = False
+        self._reserve_size = RESERVE_SIZE if needs_reserve else 0
         self._report_progress = report_progress
         self._header = segment.header
         self._log_size = segment.size
@@ -182,9 +190,9 @@ class Replica:
     def replenish_reserve(self) -> None:
         """Try to allocate the space that commits use on a full disk, and set `has_reserve`."""
         self.has_reserve = (
-            self._log.reserve_space(self._log_size + RESERVE_SIZE)
-            and self._spare_log.reserve_space(self._snapshot_size + RESERVE_SIZE)
-            and self._archive.reserve_space(self._header.archive_size + RESERVE_SIZE)
+            self._log.reserve_space(self._log_size + self._reserve_size)
+            and self._spare_log.reserve_space(self._snapshot_size + self._reserve_size)
+            and self._archive.reserve_space(self._header.archive_size + self._reserve_size)
         )
 
     def needs_snapshot(self, is_mirror_full: bool) -> bool:
@@ -290,14 +298,16 @@ class Replica:
 
 
 def open_replica(
-    directory: Path, report_progress: Callable[[], None] = ignore_progress
+    directory: Path,
+    report_progress: Callable[[], None] = ignore_progress,
+    needs_reserve: bool = True,
 ) -> Replica | None:
     """Open the replica in a store directory. Return None if the directory is empty."""
     current = layout.find_current_directory(directory)
-    return None if current is None else Replica(current, report_progress)
+    return None if current is None else Replica(current, report_progress, needs_reserve)
 
 
-def create_replica(directory: Path, history: History) -> Replica:
+def create_replica(directory: Path, history: History, needs_reserve: bool = True) -> Replica:
     """Create a replica whose only frame is an empty snapshot, the last frame of `history`."""
     header = SegmentHeader(os.urandom(SALT_SIZE), history.sequence, 0)
     frame = Frame(history.sequence, history.term, True, [], memoryview(b""))
@@ -307,7 +317,7 @@ def create_replica(directory: Path, history: History) -> Replica:
     layout.stage_ranges(
         staging, [*_generate_blank_files(), FileRange(LOG_NAMES[0], 0, memoryview(log))]
     )
-    return Replica(layout.install_files(staging))
+    return Replica(layout.install_files(staging), needs_reserve=needs_reserve)
 
 
 def install_replica(

@@ -39,6 +39,7 @@ from lighttime.store.extents import MAX_GROWTH_SIZE
 
 _TIME_STEP_COUNT: Final = 256
 _MIN_NODE_DISK: Final = 1_500_000
+_MIN_UNRESERVED_NODE_DISK: Final = 250_000  # of an unpaced node without payloads
 _MIN_NODE_MEMORY: Final = 3_500_000  # with page tables and other kernel memory
 _MIN_MIRROR_MEMORY: Final = 1_000_000
 # The rest is fitted to measured runs (journal/resource-estimates.md).
@@ -55,6 +56,7 @@ _SYNC_RECORD_COUNT: Final = 1000
 # Up to this many nodes, the events can outrun the disk until each node is at its retained limit.
 _MAX_SMALL_NODE_COUNT: Final = 32
 _NODE_DISK: Final = 3_800_000
+_UNRESERVED_NODE_DISK: Final = 300_000
 _RECORD_DISK: Final = 33  # in the store's ledger, its copy on another host, and the export
 _RECORD_LOG_DISK: Final = 25
 _MAX_LOG_DISK: Final = 20_000_000  # per node
@@ -239,6 +241,7 @@ class ResourceModel:
     ) -> None:
         self._revised_row_count = sum(len(item.contacts.start) for item in revisions)
         self._is_paced = is_paced
+        self._has_reserves = is_paced or payload_mode == "real"
         self._plan, settings = plan, settings or Settings()
         self._fragment_costs = _estimate_fragment_costs(plan, settings)
         samples = sample_routes(plan, settings)
@@ -283,7 +286,9 @@ class ResourceModel:
 
         backlog = self._backlogs[nodes].sum(axis=0).max()
         payload_size = max(backlog, min(file_size, max_file_size))
-        node_disk = _NODE_DISK + _RECORD_DISK * records
+        min_node_disk = _MIN_NODE_DISK if self._has_reserves else _MIN_UNRESERVED_NODE_DISK
+        node_disk: float = _NODE_DISK if self._has_reserves else _UNRESERVED_NODE_DISK
+        node_disk += _RECORD_DISK * records
         node_disk += min(_RECORD_LOG_DISK * records, _MAX_LOG_DISK)
         disk = node_disk * (count + mirror_count) + fragment_disk + payload_size
         disk += _CONTACT_DISK * (len(self._plan.contacts.start) + self._revised_row_count)
@@ -296,7 +301,7 @@ class ResourceModel:
             in_process_memory_bytes=int(
                 base_memory + _SUPERVISOR_MEMORY + heap_size + audit_memory
             ),
-            min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
+            min_disk_bytes=min_node_disk * (count + mirror_count) + int(backlog),
             expected_disk_bytes=int(disk),
             max_disk_bytes=int(disk + max_file_size - payload_size),
         )

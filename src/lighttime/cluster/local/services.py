@@ -291,7 +291,8 @@ class HostServices:
         directory = self._state.get_store_directory(layout.node_names[node])
         report_progress = partial(record_step, status)
         if layout.speed is None:  # all its content can be recomputed
-            return DiskStore(directory, report_progress=report_progress)
+            has_payloads = self._run_config.payload_mode == "real"
+            return DiskStore(directory, report_progress=report_progress, needs_reserve=has_payloads)
         # The clock starts only once each store and one of its mirrors are complete in this epoch.
         has_served = self._state.read_served_epoch() == layout.epoch
         replicator = None
