@@ -85,6 +85,8 @@ class RunObserver:
         if not is_tail:
             self.slowest_nodes[int(self.table.header[sync.SLOWEST_NODE])] += 1
         for node in nodes if is_tail else random.sample(nodes, min(SAMPLED_NODE_COUNT, len(nodes))):
+            if phases[node] == context.PHASE_CLOSED:  # another task may have its pid
+                continue
             state, seconds = read_process(self.rows[node][context.STATUS_PID])
             self.cpu_seconds[node] = max(self.cpu_seconds[node], seconds)
             if not is_tail:

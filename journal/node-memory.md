@@ -156,6 +156,32 @@ delivered sessions, of which 256 per neighbor are kept for late probes. A closed
 With 200 nodes of `constellation`, a node's private memory was 7.7 MB on day 1, and 9.7 MB on day 3. Of that, 3.7 MB are copied pages of the template, and about 2.2 MB live state.
 Interned strings account for 1 MB of those pages; allocating them together was not tried.
 
+## What grew with the plan
+
+**Problem.** A plan by another author, with 10,000 nodes, 29,700 flows, 685,000 links and a hub first, reached only plan hour 3 in ten minutes, at 117 GB
+([the bug](bugs/node-rebuilds-flow-table.md)). The targets were 400 s and 60 GB; [time-budget](time-budget.md#ten-thousand-nodes) has the result.
+Unless stated, figures here are single runs of that plan without a profile-guided build, on 32 cores at load averages of 60 to 300. They show memory and CPU time, not wall time.
+
+| Change, each with those above it | Before | After |
+|---|---|---|
+| Flows, nodes, policies and inbound links are indexed once, before the forks; one search array per thread | A terminal's construction: 107 ms and 6,450 copied pages. In the run: 8.1 MB at the start with 1,000 nodes. | 8 ms and 900 pages. At the start, 3.3 MB with 1,000 nodes and 3.1 MB with 10,000. The whole run neared 65 GB, and was stopped at hour 46. |
+| Stores of an unpaced run without payloads keep no reserve | 3.5 GB of disk at the start of 1,000 nodes | 0.6 GB; 9 GB for 10,000 nodes after a checkpoint |
+| The discard blocks signals in its kernel, and runs little Python after it | 7.5 ms and 120 copied pages for a discard with nothing else to free | 2.6 ms and 66 pages |
+| Idle nodes discard, if the nodes take over a quarter of the memory | A terminal in the run: 3.3 to 3.8 MB; 0.12 CPU seconds by hour 38 | 2.2 to 2.9 MB; 0.12 to 0.17 CPU seconds |
+| The cost tables move to huge pages before the forks | The first prefetcher spent the whole run in `MADV_COLLAPSE` (155 CPU seconds by hour 35), and built no table. The hub had 5.4 MB of page tables. | Both prefetchers work, for 45 s each by hour 36; 0.8 MB. It takes 0.2 to 0.7 s for 1,000 nodes and about 4 s for 10,000, partly beside other work. |
+
+The first change left the digest of 1,000 nodes unchanged. The last one was found by accident: the kernel visits every process that maps the tables for each small page that it
+moves, and the other writers had overtaken the collapse.
+
+**Idle discards.** A trace of page faults showed a terminal's 480 pages of the template: strings, types, code and functions of the events, the commit thread, sockets and the discard
+itself. They are all copied again within a few contacts, so a shorter period gains only about 0.3 MB. A terminal is in contact for 4% of the time, so it discards 0.5 s after a wake-up instead,
+when no node waits for it. Each core does that once in 40 ms at most. With fewer nodes the memory is not worth that CPU time, and nothing changes.
+
+**Wrong guesses.** We expected a cost in the protocols that grows with the node count. An in-process replay took a steady 50 µs per event for 13 h, with a flat profile. A checkpoint
+of 10,000 nodes halted them for about 32 s at a load average of 180, and raised no terminal's memory; the reported two minutes were probably exhausted memory.
+
+**Rejected on paper.** Mapping the template's hot pages shared, since their counts do not matter: they also have mutable objects, and all cores would write the same cache lines.
+
 ## What binds
 
 A terminal copies about 500 inherited pages again after each discard, for counts of objects that are spread over the heap.
@@ -163,4 +189,9 @@ Only an allocator that keeps those together would reduce that. `constellation` s
 releases the state of a neighbor. That state has counters and estimates on which results depend, so releasing it needs a compact record in
 each of its components.
 
-One cost still grows with the square of the node count: a pass of the coordinator visits every node.
+A census of the objects found 12 kB per neighbor in about 70 objects, of which none has a tenth: nine timers with their bound methods take 1.6 kB, and five contact cursors 0.9 kB.
+A satellite met 37 neighbors in ten hours. Creating the rare objects lazily would save about a quarter, and was not built. Pickling idle neighbors would keep the results, but
+the evictor, the signal relay, the channels and the routes all refer to their parts.
+
+Two costs still grow with the square of the node count. A pass of the coordinator visits every node: 121 CPU seconds for 10,000 nodes. A cost table has an entry for each node, and
+each destination has one per epoch: 1.6 ms and 230 kB for each of 9,900 terminals that get one command, or about 140 CPU seconds in the prefetchers. Their memory is limited to 256 kB per node.

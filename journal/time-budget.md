@@ -116,3 +116,26 @@ These were different VMs of one type, and six hours gained only 8% to 12% in alt
 | Six `multihomed` hours: twice the load; half the stores; a root down (5bde3e05) | 36; 28; 58 s | 161; 121 s; stopped | 30; 25; 44 s, with the same bytes |
 | Six `mars-relay` hours with twice the load (5bde3e05) | 108 s | Unfinished after 170 s | [Unfinished after 170 s](full-relays.md) |
 | Half a day of 40 `imaging` nodes with bundles of 1 MB (360a46b7) | | 47.9 s | 12.2 s |
+
+## Ten thousand nodes
+
+Two days of traffic with virtual payloads, after the changes in [node-memory](node-memory.md#what-grew-with-the-plan). One run each on an idle 32-core VM, with profile-guided builds;
+every byte was delivered, and the audit passed. "Terminals" is the plan of [that bug](bugs/node-rebuilds-flow-table.md), which 0.5.0 does not finish.
+
+| | Terminals, hub first, seed 731 | Terminal first, seed 732 | `sensors`, seed 733 | The same, 0.5.0 |
+|---|---|---|---|---|
+| **Wall time; CPU time, s** | **223**; 3,688 | **166**; 2,875 | **144**; 2,468 | **190**; 2,512 |
+| Memory: median in the replay, peak, GB | 44.8, **51.9** | 44.3, **51.8** | 29.8, **36.8** | 42.9, **45.4** |
+| Started: half, 90%, last | 42.5, 53.8, 57.7 | 24.3, 31.4, 33.3 | 21.3, 28.4, 30.5 | 19.6, 27.5, 30.3 |
+| Replayed | 190.9, 191.7, 192.9 | 139.4, 139.7, 139.7 | 125.8, 126.3, 127.2 | 166.1, 166.5, 166.5 |
+| Closed | 198.7 | 144.8 | 131.3 | 172.5 |
+| Cores in the replay: user, kernel, idle | 28%, 30%, 39% | 31%, 27%, 40% | 31%, 23%, 45% | 23%, 16%, 60% |
+| Nodes waiting for others | 97.9% | 98.6% | 98.9% | 98.3% |
+| Furthest behind | The hub, 24% | The hub, 21% | `hub1`, 13% | `hub1`, 13% |
+| Grants, millions | 4.4 | 4.4 | 4.2 | 4.2 |
+| Seconds that the VM's cores waited for its host | 240 | 1 | 11 | 109 |
+
+The first and the last run were disturbed by the host, so neither the order of the nodes nor the release explains all of their differences. `check` estimates 63.8 GB for seed 1 of the terminals, 1.23 times these peaks.
+
+**The limit** by CPU time is 2,875 s on 32 cores, or 90 s; the events alone take about 330 s in one process, extrapolated from 13 h. There is no tail. Start-up, close and audit are over a third of the run, with half of the cores idle.
+In the replay, all nodes wait for the hub more often than for any other, and for about 3 s at each commit period of 40 s (loaded machine). The first checkpoint would be due after 375 s, so these runs had none.
