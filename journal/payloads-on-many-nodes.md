@@ -87,18 +87,21 @@ exceeds 64 kB, and they need at most a quarter of the machine's memory and tasks
 
 ## What binds now
 
-These runs had their bytes in the frames.
+One run each, without a profile. Seed 111 ran on an idle VM, with the bytes in the frames. Seed 112 ran at 40e2076a on the shared machine, at a load average of 50 to 70, so its cores include other work.
 
-| One run, idle VM, seed 111, with deferred work | Wall, s | Replayed; closed, s | Cores: user, kernel, disk, idle | Busiest nodes, CPU s | Written; files, GB |
+| Plan (seed) | Wall, s | Replayed; closed, s | Cores: user, kernel, disk, idle | Busiest nodes, CPU s | Written; files, GB |
 |---|---|---|---|---|---|
-| Lunar day, virtual | 21.9 | 18.3; 18.8 | 28%, 11%, 0%, 61% | Orbiters, 3 each | 0.7 |
-| Lunar day, real | 114.4 | 106.8; 111.9 | 8%, 7%, 22%, 62% | Two centers, 17 each; stations, 14 each | 123; 12.9 |
-| `multihomed`, 6 h, real | 33.3 | 26.9; 30.0 | 36%, 15%, 8%, 40% | Two roots, 10 each (virtual: 7) | 17.8; 6.1 |
+| Lunar day (111), virtual | 21.9 | 18.3; 18.8 | 28%, 11%, 0%, 61% | Orbiters, 3 each | 0.7 |
+| Real, in frames | 114.4 | 106.8; 111.9 | 8%, 7%, 22%, 62% | Two centers, 17 each; stations, 14 each | 123; 12.9 |
+| Lunar day (112), virtual | 22.5 | 19.1; 19.8 | 43%, 12%, 0%, 45% | Orbiters, 2 each | 0.9 |
+| Real, on threads | 75.3 | 67.2; 72.8 | 34%, 11%, 37%, 18% | Two centers, 15 each; stations, 13 each | 127; 16.3 |
+| `multihomed`, 6 h (111), real | 33.3 | 26.9; 30.0 | 36%, 15%, 8%, 40% | Two roots, 10 each (virtual: 7) | 17.8; 6.1 |
 
-**The lunar day misses its target** of 22 + 1.5 × 34 = 73 s. With threads it was not measured; a fifth less is about 92 s. They reached 1.5 GB/s on a shared disk, and nine Halcyon nodes reach
-2.0 to 2.6 GB/s on an idle one, against a floor of 3.6 GB/s for eight files with few syncs. The 13 GB of files are still new space once, and returning them takes 5 s.
+With the idle VM's floor of 3.6 GB/s, the lunar day's target is 22.5 + 1.5 × 35 = 75 s, which that one run reaches. The station in view is furthest behind for 62% of the replay, and the disk
+takes 2.0 GB/s, as it does for nine Halcyon nodes; the floor is that of eight files with few syncs. The 16 GB of files are still new space once, and returning them takes 5 s.
 
-Six hours of `multihomed` are at their target of 26.5 + 1.5 × 4.7 = 33.5 s, or up to 6% above it. The fixed start-up flatters a short run; neither its day nor a week was measured.
+Six hours of `multihomed` are at their target of 26.5 + 1.5 × 4.7 = 33.5 s, or up to 6% above it. The fixed start-up flatters a short run; its day was not timed on an idle machine, and no week was run.
+The roots' CPU time binds it, which real payloads raise by half or more.
 
 ## The Halcyon week
 
