@@ -100,7 +100,7 @@ One run each, without a profile. Seed 111 ran on an idle VM, with the bytes in t
 With the idle VM's floor of 3.6 GB/s, the lunar day's target is 22.5 + 1.5 × 35 = 75 s, which that one run reaches. The station in view is furthest behind for 62% of the replay, and the disk
 takes 2.0 GB/s, as it does for nine Halcyon nodes; the floor is that of eight files with few syncs. The 16 GB of files are still new space once, and returning them takes 5 s.
 
-Six hours of `multihomed` are at their target of 26.5 + 1.5 × 4.7 = 33.5 s, or up to 6% above it. The fixed start-up flatters a short run; its day was not timed on an idle machine, and no week was run.
+Six hours of `multihomed` are at their target of 26.5 + 1.5 × 4.7 = 33.5 s, or up to 6% above it. The fixed start-up flatters a short run; its day took 182 s against 137 s virtual at a load average of 70 to 200, which shows no ratio, and no week was run.
 The roots' CPU time binds it, which real payloads raise by half or more.
 
 ## The Halcyon week

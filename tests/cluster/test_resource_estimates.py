@@ -80,8 +80,20 @@ def test_disk_bounds_enclose_the_measured_peak(chain, storage_bytes, measured_me
     estimate = estimate_resources(plan, "real")
     assert estimate.min_disk_bytes < measured_megabytes * MEGABYTE < estimate.max_disk_bytes
     assert estimate.min_disk_bytes < estimate.expected_disk_bytes < estimate.max_disk_bytes
+    assert estimate.expected_disk_bytes > 0.9 * measured_megabytes * MEGABYTE
     estimate = estimate_resources(plan, "virtual")
     assert estimate.max_disk_bytes == estimate.expected_disk_bytes
+
+
+def test_released_bytes_of_many_nodes_are_limited_by_the_disk_rate():
+    leaves = [f"leaf{index}" for index in range(200)]
+    contacts = [
+        row for leaf in leaves for row in make_bidirectional_contacts(leaf, "hub", 0, DAY_S, 1e8)
+    ]
+    flows = [make_flow(leaf, "hub", count=20, size=10 * MEGABYTE, interval=4000) for leaf in leaves]
+    plan = build_run_config(make_scenario(contacts, flows)).plan
+    # 80 GB are stored in all.
+    assert estimate_resources(plan).expected_disk_bytes < 15_000 * MEGABYTE
 
 
 def test_upper_disk_bound_follows_the_budgets_and_not_the_traffic():

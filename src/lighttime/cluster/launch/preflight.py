@@ -12,6 +12,7 @@ import numpy as np
 
 from lighttime.analysis.audit.run_directory import MIN_SIZE_FOR_PROCESSES, TASK_SIZE
 from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT
+from lighttime.cluster.local.large_transfers import should_move_on_threads
 from lighttime.cluster.local.resources import MIN_TEMPLATE_PROCESS_COUNT, Machine
 from lighttime.emulator.descriptors import count_required_descriptors
 from lighttime.emulator.heap_template import (
@@ -20,7 +21,7 @@ from lighttime.emulator.heap_template import (
     needs_idle_discards,
 )
 from lighttime.emulator.sync.synchronizer import MAX_STEP_EVENTS
-from lighttime.emulator.unpaced_loop import compute_retained_limit
+from lighttime.emulator.unpaced_loop import compute_commit_period, compute_retained_limit
 from lighttime.plan.arrays import sort_unique
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
 from lighttime.plan.fragments import BASE_BUNDLE_SIZE, get_fragment_limit
@@ -45,6 +46,10 @@ _MIN_MIRROR_MEMORY: Final = 1_000_000
 # The rest is fitted to measured runs (journal/resource-estimates.md).
 # A payload file over the bytes that are allocated in it. Up to 1.7 was measured.
 _MAX_FILE_RATIO: Final = 2
+_FILE_RATIO: Final = 1.4  # in a small run, whose nodes all reach their retained limit
+# In a large run, this many bytes per second are released during a commit period and a sync.
+_MAX_RELEASE_RATE: Final = 4e9
+_SYNC_SECONDS: Final = 1.0
 # Ledger records per hop: of a range, of a range that no wait merges with others, and of a byte in
 # bundles of up to the base size.
 _RANGE_RECORDS: Final = 0.8
@@ -209,10 +214,12 @@ def _estimate_payload_sizes(
         sizes = np.array([item.sent_share * item.flow.count_bytes(plan.end) for item in samples])
         hop_count = sizes @ np.array([len(item.links) for item in samples]) / max(1, sizes.sum())
         share = _SYNC_RECORD_COUNT * hop_count * node_count / max(1, record_count)
-        spare_sizes = np.minimum(spare_sizes, share * throughputs)
-    totals = weights * np.minimum(
-        [peaks + spare_sizes, peaks + _IN_PROCESS_SPARE_MEMORY], throughputs
-    )
+        seconds = compute_commit_period(node_count) / SECOND + _SYNC_SECONDS
+        share = min(share, _MAX_RELEASE_RATE * seconds / max(1.0, float(weights @ throughputs)))
+        file_sizes = peaks + np.minimum(spare_sizes, share * throughputs)
+    else:
+        file_sizes = _FILE_RATIO * (peaks + spare_sizes)
+    totals = weights * np.minimum([file_sizes, peaks + _IN_PROCESS_SPARE_MEMORY], throughputs)
     if node_count > _MAX_SMALL_NODE_COUNT:  # the samples miss most nodes
         totals[:] = totals.mean(axis=1, keepdims=True)
     return np.asarray(totals)
@@ -243,6 +250,8 @@ class ResourceModel:
         self._is_paced = is_paced
         self._has_reserves = is_paced or payload_mode == "real"
         self._plan, settings = plan, settings or Settings()
+        is_moving = payload_mode == "real" and not is_paced
+        self._has_payload_threads = is_moving and should_move_on_threads(plan, settings)
         self._fragment_costs = _estimate_fragment_costs(plan, settings)
         samples = sample_routes(plan, settings)
         record_count = sum(_count_records(plan, settings, sample) for sample in samples)
@@ -272,7 +281,8 @@ class ResourceModel:
         state_memory = fragment_memory + _NEIGHBOR_MEMORY * self._neighbor_counts[nodes].sum()
         state_memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
         discards_pages = count >= MIN_TEMPLATE_PROCESS_COUNT and not self._is_paced
-        discards_pages = discards_pages and is_heap_template_supported()
+        has_threads = self._has_payload_threads and count == len(self._plan.nodes)
+        discards_pages = discards_pages and not has_threads and is_heap_template_supported()
         saved_memory = _IDLE_DISCARD_SAVING if discards_pages and needs_idle_discards(count) else 0
         node_memory: float = TEMPLATE_NODE_MEMORY - saved_memory if discards_pages else _NODE_MEMORY
         node_memory += min(_RECORD_NODE_MEMORY * records, _MAX_NODE_MEMORY_GROWTH)
