@@ -91,6 +91,16 @@ def test_loop_damping_delays_bulk_but_not_expedited_bundles(size, priority, expe
     assert get_next_hop(returned) == FAST
 
 
+def test_deep_bundle_with_an_open_short_route_is_held_only_when_it_returns():
+    planner = create_planner([("source", "fast", 0, 9000), ("fast", "sink", 0, 9000)], SECOND)
+    planner.add_bundles(depth=8)
+    bundles = planner.add_bundles(depth=20)
+    assert get_next_hop(bundles) == FAST
+    bundles.depth = 24
+    planner.dispatch_bundles(bundles)
+    assert get_next_hop(bundles) == -1
+
+
 def test_damping_never_costs_a_contact():
     planner = create_planner(TWO_PATHS[::2], SECOND)
     planner.add_bundles(depth=8)

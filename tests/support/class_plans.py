@@ -46,8 +46,12 @@ class ClassPlanner:
         first, *_ = [admission.allocate_sequence(stream) for _ in range(count)]
         (bundles,) = admission.accept_submissions([header], first, count)
         bundles.previous_hop, bundles.depth = previous_hop, depth
-        self._agent.dispatch_ranges([bundles], schema.QUEUED_NEW)
+        self.dispatch_bundles(bundles)
         return bundles
+
+    def dispatch_bundles(self, bundles):
+        """Route `bundles` as a range that has just arrived."""
+        self._agent.dispatch_ranges([bundles], schema.QUEUED_NEW)
 
     def advance_clock(self, time):
         self._context.now = time

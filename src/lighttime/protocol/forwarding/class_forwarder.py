@@ -420,7 +420,9 @@ class ClassForwarder(Forwarder):
             return False
         limit = route.find_departure_limit(bundle_range.get_size())
         time = find_release_time(now, excess_depth, min(limit - now, expiry - route.arrival))
-        if time <= now:
+        sequence, offset = bundle_range.get_sequence(), bundle_range.get_offset()
+        latency = route.arrival - now
+        if time <= now or self._damper.try_pass(holding.stream, sequence, offset, latency):
             return False
         bundle_range.move_to(self._get_lapse(time).held)
         record_queueing(bundle_range, -1, 0, HELD_DEFERRED)

@@ -19,6 +19,7 @@ class LoopDamper:
     def __init__(self) -> None:
         self._depths: dict[int, int] = {}
         self._old_depths: dict[int, int] = {}
+        self._passed: set[tuple[int, int, int]] = set()  # by `try_pass`, in this generation
         self._generation = 0
 
     def measure_excess_depth(self, now: int, stream: int, priority: int, depth: int) -> int:
@@ -29,9 +30,22 @@ class LoopDamper:
         generation = now // _GENERATION_TIME
         if generation != self._generation:
             self._generation, self._old_depths, self._depths = generation, self._depths, {}
+            self._passed = set()
         min_depth = self._depths[stream] = min(depth, self._depths.get(stream, depth))
         excess_depth = depth - min(min_depth, self._old_depths.get(stream, depth))
         return excess_depth if excess_depth > _DEPTH_TOLERANCE else 0
+
+    def try_pass(self, stream: int, sequence: int, offset: int, latency: int) -> bool:
+        """Return whether a bundle with an excess depth may take its route of `latency` at once.
+
+        It may have left its loop if it can arrive within the shortest hold, and has not passed
+        this node before. Holding it would take storage from the links that feed the node.
+        """
+        if latency >= _MIN_PERIOD:
+            return False
+        count = len(self._passed)
+        self._passed.add((stream, sequence, offset))
+        return len(self._passed) > count
 
 
 def find_release_time(now: int, excess_depth: int, slack: int) -> int:
