@@ -167,14 +167,14 @@ Unless stated, figures here are single runs of that plan without a profile-guide
 | Flows, nodes, policies and inbound links are indexed once, before the forks; one search array per thread | A terminal's construction: 107 ms and 6,450 copied pages. In the run: 8.1 MB at the start with 1,000 nodes. | 8 ms and 900 pages. At the start, 3.3 MB with 1,000 nodes and 3.1 MB with 10,000. The whole run neared 65 GB, and was stopped at hour 46. |
 | Stores of an unpaced run without payloads keep no reserve | 3.5 GB of disk at the start of 1,000 nodes | 0.6 GB; 9 GB for 10,000 nodes after a checkpoint |
 | The discard blocks signals in its kernel, and runs little Python after it | 7.5 ms and 120 copied pages for a discard with nothing else to free | 2.6 ms and 66 pages |
-| Idle nodes discard, if the nodes take over a quarter of the memory | A terminal in the run: 3.3 to 3.8 MB; 0.12 CPU seconds by hour 38 | 2.2 to 2.9 MB; 0.12 to 0.17 CPU seconds |
+| Idle nodes discard, if the nodes take over a quarter of the memory | A terminal in the run: 3.3 to 3.8 MB; 0.11 CPU seconds by hour 38 | 2.2 to 2.9 MB; 0.12 to 0.17 CPU seconds |
 | The cost tables move to huge pages before the forks | The first prefetcher spent the whole run in `MADV_COLLAPSE` (155 CPU seconds by hour 35), and built no table. The hub had 5.4 MB of page tables. | Both prefetchers work, for 45 s each by hour 36; 0.8 MB. It takes 0.2 to 0.7 s for 1,000 nodes and about 4 s for 10,000, partly beside other work. |
 
 The first change left the digest of 1,000 nodes unchanged. The last one was found by accident: the kernel visits every process that maps the tables for each small page that it
 moves, and the other writers had overtaken the collapse.
 
 **Idle discards.** A trace of page faults showed a terminal's 480 pages of the template: strings, types, code and functions of the events, the commit thread, sockets and the discard
-itself. They are all copied again within a few contacts, so a shorter period gains only about 0.3 MB. A terminal is in contact for 4% of the time, so it discards 0.5 s after a wake-up instead,
+itself. They are all copied again within a few contacts, so a shorter period would gain only about 0.3 MB. A terminal is in contact for 4% of the time, so it discards 0.5 s after a wake-up instead,
 when no node waits for it. Each core does that once in 40 ms at most. With fewer nodes the memory is not worth that CPU time, and nothing changes.
 
 **Wrong guesses.** We expected a cost in the protocols that grows with the node count. An in-process replay took a steady 50 µs per event for 13 h, with a flat profile. A checkpoint
