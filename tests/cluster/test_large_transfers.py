@@ -1,5 +1,7 @@
 """A run of many nodes moves its payloads on threads only if that pays, and fits the machine."""
 
+import resource
+
 import pytest
 from msgspec import structs
 
@@ -35,3 +37,15 @@ def test_threads_need_large_transfers_and_spare_resources(
     monkeypatch.setattr(large_transfers, "get_total_bytes", lambda: total_bytes)
     monkeypatch.setattr(large_transfers, "_read_backlog_limit", lambda: backlog)
     assert large_transfers.should_move_on_threads(make_star(size).plan, Settings()) is expected
+
+
+@pytest.mark.parametrize("limit", [None, resource.RLIMIT_AS, resource.RLIMIT_DATA])
+def test_threads_need_an_unlimited_address_space(monkeypatch, limit):
+    def get_limits(name):
+        return (3 * 10**9 if name == limit else resource.RLIM_INFINITY), resource.RLIM_INFINITY
+
+    machine = Machine(4, 1024, 4096, 10**10, 10**10)
+    monkeypatch.setattr(large_transfers, "describe_machine", lambda _: machine)
+    monkeypatch.setattr(resource, "getrlimit", get_limits)
+    uses_threads = large_transfers.should_move_on_threads(make_star(100_000).plan, Settings())
+    assert uses_threads is (limit is None)

@@ -4,6 +4,7 @@ The hops of a large transfer then overlap, which saves a tenth to a fifth of the
 ones, the threads' wake-ups cost more than that (journal/payloads-on-many-nodes.md).
 """
 
+import resource
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -33,10 +34,16 @@ def _read_backlog_limit() -> int:
     return 0
 
 
+def _has_address_limit() -> bool:
+    """Each thread maps a stack and an arena, up to 72 MB, and a hub has one thread per link."""
+    limits = map(resource.getrlimit, (resource.RLIMIT_AS, resource.RLIMIT_DATA))
+    return any(soft_limit != resource.RLIM_INFINITY for soft_limit, _ in limits)
+
+
 def should_move_on_threads(plan: Plan, settings: Settings) -> bool:
     """Return whether the transfers of `plan` are large, and this machine has room for threads."""
     thread_count = _THREADS_PER_NODE * len(plan.nodes) + len(plan.link_source)
-    if thread_count > _MAX_THREAD_COUNT:
+    if thread_count > _MAX_THREAD_COUNT or _has_address_limit():
         return False
     size = sum(flow.count_bytes(plan.end) for flow in plan.flows)
     range_count = sum(count_ranges(flow, plan.end, settings) for flow in plan.flows)
