@@ -89,6 +89,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [plan-updates](plan-updates.md) | Plan updates |
 | [priority-overtaking](priority-overtaking.md) | Bulk behind a declined expedited bundle |
 | [profile-guided-build](profile-guided-build.md) | A profile-guided build, and what else an event can lose |
+| [recovery-scans](recovery-scans.md) | Reading a host's replicas before its nodes start |
 | [regeneration-evidence](regeneration-evidence.md) | Evidence that payloads moved |
 | [released-bytes](released-bytes.md) | Released bytes across a kill |
 | [repair-order](repair-order.md) | The order of repairs, and what else binds on contended plans |
