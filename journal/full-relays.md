@@ -1,7 +1,8 @@
 # Detours among full relays
 
-**Result.** The waiting rule below is [rejected](experiments/wait_for_full_relay.patch): on 12 of 246 small plans that had delivered everything, it
-[lost up to 27%](bugs/waiting-skips-detour-passes.md). Only the cheaper selection of products is kept, so these runs are still slow.
+**Result.** The detours were a symptom. Ground stations limited their downlinks far below what their stores allow, so all orbiters filled; [three changes](#the-stations-were-the-cause)
+raise that throughput. Both rules that wait for a full relay are rejected. [The first](experiments/wait_for_full_relay.patch), described next,
+[lost up to 27%](bugs/waiting-skips-detour-passes.md) on 12 of 246 small plans, and only its cheaper selection of products is kept.
 
 **Problem.** Six hours of a 1,000-node `mars-relay` (seed 504) take about 38 s. With twice the load or half the stores, they were unfinished after 170 s;
 0.3.0 took 108 s with twice the load. The [congested suite](congested-plans.md) had not shown it, and 200 nodes show it only with both changes together.
@@ -60,3 +61,73 @@ A node whose own submissions take over a quarter of its store therefore detours 
 | Except with over a sixteenth | 197, 127, 113 |
 
 **What binds.** While traffic lasts, such a run has 2.2 times the events of its first, uncongested hours. The excess is advertisements, and blocks that are declined because the credits of a hundred senders overlap.
+
+## The stations were the cause
+
+### Where the time went
+
+`benchmarks/time_budget.py`, 1,000 node processes, seed 504, one run each on 32 cores that other jobs shared (load averages of 50 to 250, the run's own included).
+The first two columns are 25340c81. The others have only the first change below, in a build without a profile.
+
+| | Unloaded | Half the stores | That, after | Twice the load, after |
+|---|---|---|---|---|
+| Wall time, s | 42 | 287 | 63 | 126 |
+| Start: 50%, 90%, last | 7.7, 8.0, 8.2 | 7.7, 8.1, 8.4 | 6.9, 7.4, 7.4 | 7.2, 7.6, 7.6 |
+| Replay: 50%, 90%, last | 35.2, 35.2, 35.2 | 275, 275, 275 | 56.2, 56.6, 56.6 | 116.2, 116.5, 116.5 |
+| Cores in the replay: user, kernel, disk wait, idle | 46%, 15%, 1%, 38% | 54%, 13%, 2%, 31% | 50%, 13%, 1%, 36% | 65%, 12%, 1%, 22% |
+| Nodes waiting for others | 98.2% | 98.5% | 97.7% | 97.4% |
+| CPU time of all nodes; of the busiest, s | 216; 9 | 1,652; 58 | 414; 17 | 960; 35 |
+| Grants, millions | 1.0 | 5.5 | 1.4 | 2.3 |
+| Undelivered bundles | 0 | 8 | 0 | 0 |
+
+There is no tail: all nodes advance together, at the pace of the station and the six orbiters with a downlink. The limit is about twice the unloaded replay, for twice
+the copies, plus 15 s to start and audit: 70 s. The profile of those nodes was flat. Storage status took 25% of their time, route planning 11% without its searches, and nothing else over 7%.
+
+### Each change by itself
+
+A downlink block that lacks a segment stays reserved for a round trip of 10 to 30 minutes. A station can therefore pass about four stores per round trip, and every
+byte that it keeps for another reason costs a multiple. Sampling its storage during the replay showed three such reasons:
+
+1. [Any expedited reserve put credit in force](bugs/expedited-reserve-keeps-credit.md), and that renewed the reserve.
+2. Loop damping held bundles that had wandered among orbiters for up to an hour, one second from their destination. Stored bundles then took over half of the store.
+   A bundle that can arrive within the shortest hold now passes each node once.
+3. Forwarded copies awaited a custody signal for up to two minutes. A flag now asks for a signal per 1/64 of the store.
+
+In process, millions of events, which are exact. Seed 504 has 2.18 unloaded. Every finished run delivers all bytes.
+
+| Changes | 504, half the stores | 504, twice the load | 14, twice the load |
+|---|---|---|---|
+| None | 6.99 in the first 8 of 41 hours | 5.32 in the first 5 | |
+| 1 | 3.86 | 6.98 | 7.55 |
+| 1 and 2 | | 6.31 | 5.94 |
+| 1 and 3 | | 6.13 | 8.35 |
+| All (chosen) | | 5.80 | |
+
+Credit requests also became native objects, which changes no digest. They had been 10% of the busiest nodes' time; the gain was not timed on an idle machine.
+
+### Rejected
+
+| Option, with change 1 | Gain | Why not |
+|---|---|---|
+| [No longer detour](experiments/wait_after_twice_the_hops.patch) for a class whose head has taken eight hops, and twice those of a planned route, while a later detour remains | Seed 14, with change 3: 8.35 to 5.33 | Of 944 random meshes of 5 to 12 relays, two lose 7 and 9 points in the mean of eight variants. One refuses more at its sources. In the other, the longer detour was the only way to an idle downlink. A bundle's past does not show that this detour is futile. Change 2 has most of the gain. |
+| Early signals to every node that advertises credit | 504: 6.98 to 6.17 | `crossing` with half the stores has 14% to 18% more events. The flag leaves it unchanged. |
+| A scarce node does not wait for a fuller block | 504: 6.17 to 5.91 | No gain on 200 nodes if only stations do so |
+| Advertise only if the open credit is below the request, and grows by a quarter | 200 nodes: 3% | Within the noise of any change |
+| Request no credit for an upstream backlog alone, or at most one store | 200 nodes: 6% more events | No gain |
+
+**Wrong guess:** that advertisements were the excess. Requests do circulate, because each node adds its neighbors' to its own: on 200 nodes they reached 4e15 bytes,
+and hundreds stood for hours after all stores had drained. That is not fixed. Shares are max-min fair, so such a request counts as that of any large backlog.
+
+### What it costs
+
+Delivered bytes against 25340c81, by plan:
+
+| Plans | Count | Differ |
+|---|---|---|
+| The differential test's | 400 | 1, by under 0.1 points |
+| Feasible, small and wide | 499 | 0 |
+| `congested_plans.py` | 60 | 0 |
+| A hub with a full relay and a periodic detour, like the first rule's failures | 150 | 0 |
+| One to three orbiters that overload a small station, with expedited flows | 396 | 65: 12 lose over a point, up to 15.5, and 23 gain, up to 36; mean +0.4. Two lose their last bytes, and four gain them. |
+
+Those plans are chaotic. With change 1 alone, the eight worst of 300 other such stations were replayed with eight loss seeds each. Their means changed by -3.5 to +5.0 points, while one plan's seeds differ by up to 62.
