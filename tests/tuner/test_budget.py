@@ -93,12 +93,24 @@ def test_budget_ends_the_pilot_run(tune, monkeypatch):
     assert result.get_exit_status() == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/open-short-budget-discards-verdict.md"
-)
-def test_repetition_with_a_short_budget_keeps_the_verdict(tune):
+def make_lossy_scenario(loss=0.1):
     contacts = make_bidirectional_contacts("a", "b", 0, 9000, 1e6, 1)
     flows = [make_flow("a", "b", count=20, interval=100)]
-    scenario = make_scenario(contacts, flows, faults=[make_fault("a", "b", loss=0.1)])
+    return make_scenario(contacts, flows, faults=[make_fault("a", "b", loss=loss)])
+
+
+def test_repetition_with_a_short_budget_keeps_the_verdict(tune):
+    scenario = make_lossy_scenario()
     expected = list_verdicts(tune(scenario, budget_seconds=1e7))
     assert list_verdicts(tune(scenario, budget_seconds=1e-9)) == expected
+
+
+@pytest.mark.parametrize("earlier_command", ["plan_only", "other_loss", "truncated_pilot"])
+def test_budget_that_ends_the_pilot_run_reuses_no_trial(tune, tmp_path, earlier_command):
+    earlier = make_lossy_scenario(0.01 if earlier_command == "other_loss" else 0.1)
+    tune(earlier, budget_seconds=1e7, is_plan_only=earlier_command == "plan_only")
+    if earlier_command == "truncated_pilot":
+        (path,) = (tmp_path / "pilots").iterdir()
+        path.write_bytes(path.read_bytes()[:20])
+    result = tune(make_lossy_scenario(), budget_seconds=1e-9)
+    assert (result.reused_count, result.is_incomplete, result.get_exit_status()) == (0, True, 1)

@@ -26,7 +26,8 @@ from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS, PENDING_NAME,
 from lighttime.tuner.export.checks import check_target_remedies, check_target_result
 from lighttime.tuner.export.restrictions import restrict_scenario
 from lighttime.tuner.learning.corrections import Findings, learn_from_runs
-from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
+from lighttime.tuner.learning.pilot_cache import PilotCache
+from lighttime.tuner.learning.runs import load_measured_run
 from lighttime.tuner.output.directory import OUTPUT_NAMES, write_outputs
 from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.diagnosis import check_stated_remedies
@@ -69,6 +70,7 @@ def _build_model(
     observer: Observer,
     budgets: tuple[int, ...],
     deadline: float,
+    pilot_cache: PilotCache,
 ) -> tuple[SampleModel, Findings]:
     """If `deadline` ends the pilot run, the model is that of the plan, and no trial follows."""
     runs = [load_measured_run(Path(directory)) for directory in options.run_directories]
@@ -80,12 +82,11 @@ def _build_model(
     if differs_from_plan and not runs and not options.is_plan_only:
         observer.show_progress("Measuring a pilot run", 0, 1)
         try:
-            run = measure_pilot_run(scenario, deadline - time.monotonic())
+            contacts, findings = pilot_cache.load_or_measure(deadline - time.monotonic())
         except OutOfTimeError:
             observer.show_message("warning: the budget ended during the pilot run")
         else:
-            learned_model, findings = learn_from_runs(scenario, [run], measures_faults=True)
-            model = SampleModel(scenario, pilot_contacts=learned_model.contacts)
+            model = SampleModel(scenario, pilot_contacts=contacts)
     return TargetSampleModel(**vars(model), target=options.target, budgets=budgets), findings
 
 
@@ -136,12 +137,14 @@ def tune_scenario(
         budgets = tuple(node.storage_bytes for node in resolve_plan(stated.plan, settings).nodes)
         patterns += target_model.fixed_keys
     fixed_keys = FixedKeys(scenario.plan, patterns, uncut.plan)
-    model, findings = _build_model(scenario, options, observer, budgets, deadline)
+    pilot_cache = PilotCache(directory, scenario)
+    model, findings = _build_model(scenario, options, observer, budgets, deadline, pilot_cache)
     result = TuningResult(scenario.settings, scenario.settings, findings)
     result.notes += describe_overrides(scenario)
     result.duration = None if options.duration is None else str(options.duration)
     checks_deadline = deadline + MIN_CONFIRMATION_SECONDS  # one for all checks of an export
     with lock_output_directory(directory, "tune", OUTPUT_NAMES):
+        pilot_cache.save_result()
         _derive_from_plan(model, uncut.plan, options, result)
         if not options.is_plan_only:
             confirm = partial(
