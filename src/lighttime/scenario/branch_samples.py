@@ -152,17 +152,29 @@ def _remove_unlogged_time(scenario: Scenario) -> ContactTable:
     return subtract_contacts(actual, subtract_contacts(later, own.actual))
 
 
-def tabulate_link_values(scenario: Scenario, measured: ContactTable | None) -> ContactTable:
-    """Return the planned time, with the values of the actual contacts and of `measured`.
+def _tabulate_actual_values(scenario: Scenario, actual: ContactTable) -> ContactTable:
+    """Return the planned time with the values of `actual`. No branch alters those before it.
 
-    Time that the actual contacts lack has its link's median, unless they are a log of the past.
+    Time that `actual` lacks has its link's median in the scenario's own files. From the first seed
+    branch after the end of a log, it has the planned values.
     """
-    planned = values = scenario.plan.contacts
-    if scenario.actual:
-        is_log = any(has_log_ended(scenario, item.time) for item in list_seed_branches(scenario))
-        unlisted: Final = "unchanged" if is_log else "median"
-        stated = _remove_unlogged_time(scenario) if is_log else scenario.actual
-        values = transfer_link_values(planned, planned, stated, unlisted)
+    planned, own = scenario.plan.contacts, get_past_scenario(scenario, 0)
+    values = transfer_link_values(planned, planned, actual, "unchanged")
+    unlisted = subtract_contacts(planned, actual)
+    medians = transfer_link_values(unlisted, own.plan.contacts, own.actual or actual)
+    if medians is not unlisted:
+        values = overlay_contacts(values, medians)
+    branches = (item for item in list_seed_branches(scenario) if has_log_ended(scenario, item.time))
+    if values is planned or (branch := next(branches, None)) is None:
+        return values
+    logged = transfer_link_values(planned, planned, _remove_unlogged_time(scenario), "unchanged")
+    return splice_contacts(values, logged, branch.link_times)
+
+
+def tabulate_link_values(scenario: Scenario, measured: ContactTable | None) -> ContactTable:
+    """Return the planned time, with the values of the actual contacts and of `measured`."""
+    planned = scenario.plan.contacts
+    values = _tabulate_actual_values(scenario, scenario.actual) if scenario.actual else planned
     return select_worse_values(planned, values, measured or planned)
 
 

@@ -44,7 +44,7 @@ from lighttime.scenario.link_values import transfer_link_values
 from lighttime.scenario.model import LinkFault, Scenario
 from lighttime.scenario.partial_files import find_logged_period
 from lighttime.scenario.products import change_products, check_product_rule, is_applicable_rule
-from lighttime.scenario.revisions import merge_revisions
+from lighttime.scenario.revisions import find_sender_known_contacts, merge_revisions
 from lighttime.scenario.run_config import Crash, PlanRevision
 from lighttime.scenario.schema import CancellationTable, FaultTable
 from lighttime.scenario.usable_time import change_schedule, restore_schedule
@@ -178,7 +178,10 @@ def _add_links(scenario: Scenario, contacts: Sequence[NewContact]) -> Scenario:
 def _compute_link_times(scenario: Scenario, time: int) -> IntArray:
     """Return `Branch.link_times`, for the least rate that each link can have at `time`."""
     link_times = np.full(len(scenario.plan.link_source), time)
-    tables = [scenario.plan.contacts, *filter(None, [scenario.actual])]
+    contacts = scenario.plan.contacts
+    if (known := find_sender_known_contacts(scenario)) is not contacts:
+        contacts = overlay_contacts(known, contacts)
+    tables = [contacts, *filter(None, [scenario.actual])]
     tables += [apply_fault(tables[0], fault) for fault in scenario.faults if fault.rate]
     if scenario.error_model.has_rate_factors:
         tables.append(bound_rates(scenario.plan, tables[0], scenario.error_model, -1))

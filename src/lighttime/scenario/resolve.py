@@ -79,26 +79,50 @@ def resolve_plan(
     return select_plan_traffic(plan, duration, load)
 
 
-def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
-    """Return `RunConfig.radio` and `RunConfig.actual`."""
-    radio = planned = scenario.plan.contacts
+def _sample_faulty_contacts(scenario: Scenario, seed: int) -> ContactTable:
+    """Return the actual contacts of `seed`, with the scripted faults."""
     actual = sample_contacts(scenario, seed)
     for fault in scenario.faults:
         actual = apply_fault(actual, fault)
-    actual = remove_reacquisitions(actual, scenario.plan, scenario.faults)
-    believed = find_sender_known_contacts(scenario.plan, scenario.revisions)
-    believed, actual = remove_antenna_conflicts(scenario.plan, believed, actual)
+    return remove_reacquisitions(actual, scenario.plan, scenario.faults)
+
+
+def _apply_actual_rates(table: ContactTable, actual: ContactTable) -> ContactTable:
+    """Split rows only where the rate changes, so that they do not reveal silent outages."""
+    parts, table_rows = clip_to_windows(actual, table.offsets, table.start, table.end)
+    rows = np.flatnonzero(parts.rate != table.rate[table_rows])
+    if not len(rows):
+        return table
+    columns = {name: getattr(parts, name)[rows] for name in ("start", "end", "rate")}
+    return overlay_contacts(table, select_rows(table, table_rows[rows], **columns))
+
+
+def _apply_unplanned_rates(scenario: Scenario, seed: int, believed: ContactTable) -> ContactTable:
+    """Return `believed`, with actual rates in the time whose signals get no antenna on arrival.
+
+    That depends on later revisions, which must not alter the rate of a transmission.
+    """
+    plan = scenario.plan
+    unplanned = subtract_contacts(believed, plan.contacts)
+    if not len(unplanned.start):
+        return believed
+    extended = replace(plan, contacts=overlay_contacts(plan.contacts, unplanned))
+    actual = _sample_faulty_contacts(replace(scenario, plan=extended), seed)
+    return _apply_actual_rates(believed, subtract_contacts(actual, plan.contacts))
+
+
+def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
+    """Return `RunConfig.radio` and `RunConfig.actual`."""
+    planned, sampled = scenario.plan.contacts, _sample_faulty_contacts(scenario, seed)
+    believed = find_sender_known_contacts(scenario)
+    believed, actual = remove_antenna_conflicts(scenario.plan, believed, sampled)
     if actual is planned:
         return believed, actual
-    actual, planned_rows = clip_to_windows(actual, planned.offsets, planned.start, planned.end)
-    # Radio rows are split only where the rate changes, so that they do not reveal silent outages.
-    rows = np.flatnonzero(actual.rate != planned.rate[planned_rows])
-    if len(rows):
-        columns = {name: getattr(actual, name)[rows] for name in ("start", "end", "rate")}
-        radio = overlay_contacts(planned, select_rows(planned, planned_rows[rows], **columns))
+    actual = clip_to_windows(actual, planned.offsets, planned.start, planned.end)[0]
+    radio = _apply_actual_rates(planned, sampled)
     if believed is not planned:
         radio = subtract_contacts(radio, subtract_contacts(planned, believed))
-        radio = overlay_contacts(believed, radio)
+        radio = overlay_contacts(_apply_unplanned_rates(scenario, seed, believed), radio)
     announced = [fault for fault in scenario.faults if fault.outage and fault.announced]
     for fault in announced:
         radio = apply_fault(radio, fault)

@@ -4,10 +4,12 @@ from dataclasses import replace
 from typing import Any, Final, NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Node, Plan
 from lighttime.plan.units import describe_duration
+from lighttime.scenario.change_types import Branch
 from lighttime.scenario.contact_list import (
     ROW_COLUMNS,
     ContactList,
@@ -15,7 +17,13 @@ from lighttime.scenario.contact_list import (
     build_plan,
     reindex_contacts,
 )
-from lighttime.scenario.intervals import overlay_contacts, splice_contacts, subtract_contacts
+from lighttime.scenario.intervals import (
+    clip_to_windows,
+    overlay_contacts,
+    splice_contacts,
+    subtract_contacts,
+)
+from lighttime.scenario.model import Scenario
 from lighttime.scenario.prefix_folds import PrefixFold
 from lighttime.scenario.run_config import PlanRevision
 
@@ -63,22 +71,44 @@ def build_revised_plan(
     return replace(plan, contacts=in_force), revisions
 
 
-def find_sender_known_contacts(plan: Plan, revisions: list[PlanRevision]) -> ContactTable:
-    """Return `plan.contacts`, as known at the time to each transmitter.
+def _splice_revision(plan: Plan, known: ContactTable, revision: PlanRevision) -> ContactTable:
+    """Return `known`, replaced by `revision` on the links whose transmitters it informs."""
+    is_revised = np.isin(plan.link_source, revision.nodes or []) | (revision.nodes is None)
+    return _splice_contacts(known, revision.contacts, revision.time, is_revised)
 
-    The two differ where an update reallocates the antenna that a transmission needs on arrival.
+
+def _keep_segments_in_progress(
+    plan: Plan, known: ContactTable, revision: PlanRevision, branch: Branch
+) -> PlanRevision:
+    """Add to `revision` the time until `branch.link_times` that is known without `branch`."""
+    for update in branch.revisions:
+        if update.time == branch.time:
+            known = _splice_revision(plan, known, update)
+    ends = branch.link_times
+    kept = clip_to_windows(known, np.arange(len(ends) + 1), np.full_like(ends, branch.time), ends)
+    return structs.replace(revision, contacts=overlay_contacts(kept[0], revision.contacts))
+
+
+def find_sender_known_contacts(scenario: Scenario) -> ContactTable:
+    """Return the planned contacts, as known at the time to each transmitter.
+
+    The two differ where a revision reallocates the antenna that a transmission needs on arrival.
     """
+    plan, revisions = scenario.plan, scenario.revisions
     if not (revisions and any(node.antennas for node in plan.nodes)):
         return plan.contacts
+    branches = {branch.time: branch for branch in scenario.list_branches() if branch.time}
+    link_times = {time: branch.link_times.tobytes() for time, branch in branches.items()}
 
     def splice_revision(contacts: ContactTable, index: int) -> ContactTable:
         revision = revisions[index]
-        is_revised = np.isin(plan.link_source, revision.nodes or []) | (revision.nodes is None)
-        return _splice_contacts(contacts, revision.contacts, revision.time, is_revised)
+        if branch := branches.get(revision.time):
+            revision = _keep_segments_in_progress(plan, contacts, revision, branch)
+        return _splice_revision(plan, contacts, revision)
 
     return _SENDER_KNOWN_CONTACTS.fold_tables(
         [revision.contacts for revision in revisions],
-        [(revision.time, revision.nodes) for revision in revisions],
+        [(item.time, item.nodes, link_times.get(item.time)) for item in revisions],
         lambda: splice_revision(revisions[0].contacts, 0),  # all nodes know it from time 0
         splice_revision,
     )
