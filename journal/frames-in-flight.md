@@ -66,7 +66,16 @@ the machine (65 to 310) and its disk, which decided the tails. The measurement m
 | Alternating, p99 | 0.17%, 0.027%, 0.24% | 0.030%, 0.091%, 7.5% |
 | Both at once, with a saturated disk, p99 | 109%, 15%, 92% | 105%, 17%, 100% |
 
-[Frames that die with their sender](bugs/open-unsent-frames-at-a-kill.md) remain a loss.
+## Frames that die with their sender
+
+Continued transfers [assumed that their frames had left](bugs/unsent-frames-at-a-kill.md).
+
+| Rule | Result |
+|---|---|
+| Resend the blocks after the time up to which frames have left the process (9560dc68) | Missed the coordinator and the sockets. Deleted. |
+| Continue only the transfers whose frames the receiver has confirmed | Not built. After the loss of the receiver's host, the sender would resend `failover_timeout` of traffic that the repeats supply anyway. |
+| Send all stored frames after the cursor, and let the receiver drop duplicates | Not built. Each restart would read and move a light time of payloads. |
+| **Send the stored frames that the receiver's inventory lacks** | No airtime, and no wait for a dead peer. A paced receiver keeps one key per queued frame. |
 
 ## History checks
 

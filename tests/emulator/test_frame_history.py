@@ -16,7 +16,6 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import NORMAL, SECOND
 from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.custody.backlog_table import MIN_BACKLOG_COUNT
-from lighttime.protocol.custody.transfer_records import store_sent_time
 from lighttime.scenario.run_config import Crash
 from lighttime.store.memory import MemoryStore
 from tests.emulator.test_frame_codec import make_frames
@@ -124,17 +123,6 @@ def test_node_behind_its_restarted_neighbor_may_send_a_light_time_earlier(arriva
     assert departure == departure_s * SECOND
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/open-unsent-frames-at-a-kill.md")
-def test_frames_that_die_with_their_sender_reach_a_receiver_that_keeps_running():
-    simulation = start_simulation()
-    commit_nodes(simulation, 20)
-    simulation._send_frame = lambda *_: None  # as in the socket of a suspended coordinator
-    commit_nodes(simulation, 50)
-    del simulation._send_frame
-    kill_node(simulation, SENDER)
-    assert count_delivered(simulation) == BUNDLE_COUNT
-
-
 def test_restarted_sender_continues_the_transfers_of_a_backlog_of_client_bundles():
     run_config = make_run_config(make_bidirectional_contacts("a", "b", 10, 110, 4e4, 600), end=2000)
     simulation = Simulation(run_config, [MemoryStore(), MemoryStore()])
@@ -153,17 +141,6 @@ def test_restarted_sender_continues_the_transfers_of_a_backlog_of_client_bundles
     simulation.run_until(run_config.plan.end)
     assert not audit_ledgers(run_config, simulation.close()).violations
     assert (read_rows(simulation.stores[RECEIVER])[:, 1] == schema.STORE).sum() == count
-
-
-def test_restarted_sender_resends_the_blocks_that_its_process_held_back():
-    simulation = start_simulation()
-    commit_nodes(simulation, 1)
-    store_sent_time(simulation.nodes[SENDER].agent.journal, 0)
-    simulation._send_frame = lambda *_: None  # as if they waited for a sync
-    commit_nodes(simulation, 12)
-    del simulation._send_frame
-    kill_node(simulation, SENDER)
-    assert count_delivered(simulation) == BUNDLE_COUNT
 
 
 def test_acknowledged_frames_leave_the_store():

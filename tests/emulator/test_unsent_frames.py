@@ -1,31 +1,131 @@
-"""A paced sender is killed after it has committed a transfer, but before its frames have left."""
+"""A paced sender is killed after it has committed transfers, but before their frames have left."""
+
+from dataclasses import replace
 
 import pytest
 
 from lighttime.emulator.in_process import Simulation
+from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
-from lighttime.protocol.timers import Scheduler
+from lighttime.scenario.run_config import Crash
 from lighttime.store.memory import MemoryStore
-from tests.emulator.test_frame_history import RECEIVER, SENDER, count_delivered, kill_node
-from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
-
-BUNDLE_COUNT = 10
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/open-resumed-transfer-never-sent.md"
+from tests.emulator.test_frame_history import (
+    BUNDLE_COUNT,
+    RECEIVER,
+    SENDER,
+    commit_nodes,
+    count_delivered,
+    kill_node,
+    start_simulation,
 )
+from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
+from verification.fault_simulation import read_rows
 
 
-@pytest.mark.parametrize("has_history", [False, pytest.param(True, marks=OPEN_BUG)])
-def test_restarted_sender_uses_idle_airtime_for_blocks_that_never_left(has_history):
-    contacts = make_bidirectional_contacts("a", "b", 0, 1000, 1e6, 600)
-    flow = make_flow("a", "b", size=100_000, count=BUNDLE_COUNT, interval=0.1)
-    run_config = make_run_config(contacts, [flow], end=2000)
+def withhold_frames(simulation, start_s, end_s):
+    """Return the frames of that interval, which stay in the sender's process or coordinator."""
+    frames = []
+    commit_nodes(simulation, start_s)
+    simulation._send_frame = lambda *arguments: frames.append(arguments)
+    commit_nodes(simulation, end_s)
+    del simulation._send_frame
+    assert frames
+    return frames
+
+
+def read_receptions(simulation):
+    """Return the columns of the receiver's RECEIVE records, by name."""
+    rows = read_rows(simulation.stores[RECEIVER])
+    columns = rows[rows[:, 1] == schema.RECEIVE].T
+    return dict(zip(["time", "kind", *schema.FIELDS[schema.RECEIVE]], columns, strict=False))
+
+
+def start_idle_pass(has_history=True, **changes):
+    """The pass has spare airtime, but ends before a report can return."""
+    contacts = make_bidirectional_contacts("a", "b", 1, 1000, 1e6, 600)
+    flow = make_flow("a", "b", size=100_000, count=10, interval=0.1)
+    run_config = replace(make_run_config(contacts, [flow], end=2000), **changes)
     simulation = Simulation(run_config, [MemoryStore(), MemoryStore()])
     for node in simulation.nodes if has_history else ():
         node.start_frame_history(0)
-    simulation.run_until(300 * SECOND)
+    return simulation
+
+
+@pytest.mark.parametrize("max_word_count", [None, 0, 1, 1_000_000])
+def test_blocks_that_never_left_are_delivered_within_the_pass(max_word_count):
+    simulation = start_idle_pass(max_word_count is not None)
     sender = simulation.nodes[SENDER]
+    if max_word_count is not None:
+        sender.frame_history.max_word_count = max_word_count
+    simulation._send_frame = lambda *_: None
+    simulation.run_until(300 * SECOND)
     sender.committer.write_commit(sender.now, True)
-    simulation.nodes[RECEIVER]._inbox = Scheduler(0)  # the frames still awaited that sync
+    del simulation._send_frame
     kill_node(simulation, SENDER)
+    assert count_delivered(simulation) == 10
+
+
+@pytest.mark.parametrize("nodes", [[SENDER], [SENDER, SENDER], [SENDER, RECEIVER]])
+def test_frames_that_die_with_their_sender_reach_a_receiver_that_keeps_running(nodes):
+    simulation = start_simulation()
+    withhold_frames(simulation, 20, 50)
+    for node in nodes:
+        kill_node(simulation, node)
     assert count_delivered(simulation) == BUNDLE_COUNT
+    ends = read_receptions(simulation)["end"]
+    assert len(set(ends)) == len(ends)
+
+
+def test_original_that_follows_its_repeat_is_dropped():
+    simulation = start_simulation()
+    frames = withhold_frames(simulation, 20, 50)
+    kill_node(simulation, SENDER)
+    for arguments in frames:
+        simulation._send_frame(*arguments)
+    assert count_delivered(simulation) == BUNDLE_COUNT
+    ends = read_receptions(simulation)["end"]
+    assert len(set(ends)) == len(ends)
+
+
+def test_repeat_that_follows_its_original_is_dropped():
+    simulation = start_simulation()
+    commit_nodes(simulation, 640)  # some frames are processed, and the others queued
+    history, receiver = simulation.nodes[SENDER].frame_history, simulation.nodes[RECEIVER]
+    for sequence, sent in enumerate(history.list_missing_frames(RECEIVER, {}, [])):
+        receiver.receive_missing_frame(SENDER, *history.load_frame(sent), sequence, simulation.now)
+    assert count_delivered(simulation) == BUNDLE_COUNT
+    ends = read_receptions(simulation)["end"]
+    assert len(set(ends)) == len(ends)
+
+
+def test_inventory_excludes_the_frames_that_the_receiver_has():
+    simulation = start_simulation()
+    commit_nodes(simulation, 640)
+    history, inbound = (node.frame_history for node in simulation.nodes)
+    links = list(simulation.nodes[SENDER].context.plan.get_outbound_links(SENDER))
+    cursors, keys = inbound.get_cursors(links), inbound.list_queued_keys(links)
+    assert cursors and keys and not history.list_missing_frames(RECEIVER, cursors, keys)
+    simulation.run_until(1000 * SECOND)
+    assert not inbound.queued_frames
+
+
+def test_overdue_frames_wait_for_the_promised_time_and_record_their_delay():
+    simulation = start_idle_pass(speed=10.0)
+    withhold_frames(simulation, 0, 700)
+    kill_node(simulation, SENDER)
+    assert count_delivered(simulation) == 10
+    receptions = read_receptions(simulation)
+    assert receptions["time"].min() == 700 * SECOND
+    processing_delay = simulation.nodes[RECEIVER].context.settings.processing_delay
+    plan_delay = 700 * SECOND - processing_delay - receptions["end"][0]
+    assert receptions["wall_delay"][0] == plan_delay // 10
+
+
+def test_frames_that_were_due_during_a_scripted_crash_stay_lost():
+    simulation = start_idle_pass()
+    withhold_frames(simulation, 0, 100)
+    crashes = [Crash(RECEIVER, 590 * SECOND, 60 * SECOND)]  # a change after the frames' emission
+    simulation.load_timeline(replace(simulation.nodes[SENDER].timeline.run_config, crashes=crashes))
+    commit_nodes(simulation, 700)
+    kill_node(simulation, SENDER)
+    assert count_delivered(simulation) == 0

@@ -1,4 +1,4 @@
-"""What a paced node stores about its frames, so that a restarted receiver can get them again.
+"""What a paced node stores about its frames, so that a restart of either end loses none.
 
 The sender stores the descriptor of each frame until the receiver has durably processed it. The
 receiver stores a cursor for each link. Both are journal values that request no commit, and so
@@ -23,6 +23,7 @@ from lighttime.store.errors import StoreError
 # The `time` and `end` of the last frame of a link that its receiver has processed.
 Cursor = tuple[int, ...]
 Cursors = dict[int, Cursor]  # by link
+FrameKey = tuple[int, int, int, int]  # the link, `time`, `end` and session
 # The 64-bit words of a sent frame: the fields below, the position and size of each of its ranges
 # in the payload file, and its descriptor.
 SentFrame = tuple[int, ...]
@@ -46,6 +47,14 @@ _WRITER: Final = BytesWriter()  # only a node's main thread emits frames
 
 def _compute_checksum(data: bytes | memoryview) -> int:
     return xxh3_64_intdigest(data) >> 1
+
+
+def _get_session(frame: Frame) -> int:
+    return frame.batch.session if len(frame.batch.ranges) else -1
+
+
+def _get_frame_key(frame: Frame) -> FrameKey:
+    return frame.link, frame.time, frame.end, _get_session(frame)
 
 
 def _get_sort_key(sent: SentFrame) -> tuple[int, int]:
@@ -80,6 +89,8 @@ class FrameHistory:
         self.start_time = start_time
         self.word_count = 0
         self.max_word_count = MAX_WORD_COUNT
+        # The frames in the node's inbox, and whether each came from its sender's history.
+        self.queued_frames: dict[FrameKey, bool] = {}
         self._journal = journal
         self._payloads = payloads
         self._sent: dict[int, dict[str, SentFrame]] = {}  # by peer, then by journal name
@@ -94,11 +105,14 @@ class FrameHistory:
                 self._add_frame(name, words)
                 self._next_number = max(self._next_number, int(name[len(_SENT_PREFIX) :]) + 1)
 
+    def is_full(self) -> bool:
+        return self.word_count >= self.max_word_count
+
     def record_emission(self, peer: int, frame: Frame, data: memoryview | None) -> None:
         """`data` is the result of `Payloads.load_frame`."""
-        if frame.time <= self.start_time or self.word_count >= self.max_word_count:
+        if frame.time <= self.start_time or self.is_full():
             return
-        session: int = frame.batch.session if len(frame.batch.ranges) else -1
+        session = _get_session(frame)
         words = [FRAME_FORMAT, peer, frame.link, frame.time, frame.end, session, 0, 0]
         if data is not None and frame.pieces is not None:
             words[_CHECKSUM] = _compute_checksum(data)
@@ -115,8 +129,20 @@ class FrameHistory:
         self._journal.set_committed_value(name, sent)
         self._add_frame(name, sent)
 
+    def add_queued_frame(self, frame: Frame, is_repeated: bool) -> bool:
+        """Return False if the inbox has `frame`. A repeat may overtake its original."""
+        if frame.time > self.start_time:
+            key = _get_frame_key(frame)
+            if key in self.queued_frames and (is_repeated or self.queued_frames[key]):
+                return False
+            self.queued_frames[key] = is_repeated
+        return True
+
     def record_reception(self, frame: Frame) -> None:
-        if frame.time > self.start_time and not self.is_processed(frame):
+        if frame.time <= self.start_time:
+            return
+        self.queued_frames.pop(_get_frame_key(frame), None)
+        if not self.is_processed(frame):
             cursor = self._cursors[frame.link] = (frame.time, frame.end)
             self._journal.set_lazy_value(f"{_CURSOR_PREFIX}{frame.link}", cursor)
 
@@ -126,6 +152,13 @@ class FrameHistory:
 
     def get_cursors(self, links: list[int]) -> Cursors:
         return {link: self._cursors[link] for link in links if link in self._cursors}
+
+    def list_queued_keys(self, links: list[int]) -> list[FrameKey]:
+        return [key for key in self.queued_frames if key[0] in links]
+
+    def list_peers(self) -> list[int]:
+        """Return the receivers of the stored frames."""
+        return [peer for peer, frames in self._sent.items() if frames]
 
     def take_written_cursors(self) -> Cursors:
         """Return the cursors that store commits have advanced since the last call."""
@@ -169,6 +202,19 @@ class FrameHistory:
             if not _is_block_complete(frames):
                 repeats += frames
         return sorted(repeats, key=_get_sort_key)
+
+    def list_missing_frames(
+        self, peer: int, cursors: Cursors, queued_keys: list[FrameKey]
+    ) -> list[SentFrame]:
+        """Return the frames that `peer` has neither processed nor queued, in order of arrival."""
+        keys = set(queued_keys)
+        frames = [
+            sent
+            for sent in self._sent.get(peer, {}).values()
+            if not _is_processed(sent, cursors)
+            and (sent[_LINK], sent[_TIME], sent[_END], sent[_SESSION]) not in keys
+        ]
+        return sorted(frames, key=_get_sort_key)
 
     def load_frame(self, sent: SentFrame) -> tuple[Frame, memoryview | None] | None:
         """Return a frame and its payload bytes, or None if the store no longer has those."""

@@ -194,6 +194,7 @@ class Simulation(LocalDriver):
         node = self.nodes[index] = EmulatedNode(self._run_config, index, self.stores[index])
         if has_history:
             self._repeat_frames(node)
+            self._send_missing_frames(node)
         if not node.context.incarnation:  # no RESTART record will show this death
             node.record_failure(-1, FAILED_PROCESS)
         for peer in self._run_config.plan.get_neighbors(index):
@@ -213,6 +214,22 @@ class Simulation(LocalDriver):
                 if (loaded := history.load_frame(sent)) is not None:
                     self._frame_count += 1
                     node.receive_repeated_frame(peer, loaded[0], loaded[1], self._frame_count)
+
+    def _send_missing_frames(self, node: EmulatedNode) -> None:
+        history = node.frame_history
+        assert history is not None
+        for peer, links in self._run_config.plan.group_links_by_neighbor(node.index)[0].items():
+            receiver = self.nodes[peer]
+            assert receiver.frame_history is not None
+            cursors = receiver.frame_history.get_cursors(links)
+            keys = receiver.frame_history.list_queued_keys(links)
+            for sent in history.list_missing_frames(peer, cursors, keys):
+                if (loaded := history.load_frame(sent)) is not None:
+                    self._frame_count += 1
+                    receiver.receive_missing_frame(
+                        node.index, loaded[0], loaded[1], self._frame_count, self.now
+                    )
+            self.schedule_node(peer, receiver.get_next_time())
 
     def _send_frame(self, sender: int, peer: int, frame: Frame, data: memoryview | None) -> None:
         self._frame_count += 1

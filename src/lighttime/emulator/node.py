@@ -168,6 +168,8 @@ class EmulatedNode(ChannelOutput):
         successor._earliest_send_times = self._earliest_send_times
         if self.frame_history is not None:
             successor.start_frame_history(self.frame_history.start_time)
+            assert successor.frame_history is not None
+            successor.frame_history.queued_frames = self.frame_history.queued_frames
         return successor
 
     def start_frame_history(self, start_time: int) -> None:
@@ -202,6 +204,8 @@ class EmulatedNode(ChannelOutput):
         """`sequence` grows with the order in which `peer` has emitted its frames."""
         time: int = frame.time
         link: int = frame.link
+        if self.frame_history is not None and not self.frame_history.add_queued_frame(frame, False):
+            return
         if time < self.now:
             raise RuntimeError(
                 f"node {self.index} at plan time {self.now} received a frame for plan time "
@@ -220,8 +224,28 @@ class EmulatedNode(ChannelOutput):
         A frame whose effects the store lacks may be overdue, and is then processed at once. Of a
         processed one, only the data is used again, which rebuilds its import session.
         """
+        self._queue_stored_frame(peer, frame, data, sequence, self.now)
+
+    def receive_missing_frame(
+        self, peer: int, frame: Frame, data: memoryview | None, sequence: int, promised_time: int
+    ) -> None:
+        """Take a result of `FrameHistory.list_missing_frames`, after a restart of `peer`.
+
+        This node has promised to emit nothing before `promised_time`, so an overdue frame waits.
+        """
         assert self.frame_history is not None
-        if frame.time < self.now - MAX_REPEAT_AGE:
+        for crash in self.timeline.list_crashes(self.index):
+            if crash.time <= frame.time <= crash.time + crash.downtime:
+                return
+        if not self.frame_history.is_processed(frame):
+            self._queue_stored_frame(peer, frame, data, sequence, max(self.now, promised_time))
+
+    def _queue_stored_frame(
+        self, peer: int, frame: Frame, data: memoryview | None, sequence: int, earliest_time: int
+    ) -> None:
+        assert self.frame_history is not None
+        is_expired = frame.time < earliest_time - MAX_REPEAT_AGE
+        if is_expired or not self.frame_history.add_queued_frame(frame, True):
             return
         inbound = InboundFrame(peer, frame.link, frame)
         if self.frame_history.is_processed(frame):
@@ -230,7 +254,7 @@ class EmulatedNode(ChannelOutput):
         if frame.pieces is not None:
             self.payloads.spool_frame(peer, frame.batch.session, frame.pieces, data)
         order = frame.link << SEQUENCE_BITS | sequence
-        self._inbox.insert_timer(inbound, max(frame.time, self.now), order)
+        self._inbox.insert_timer(inbound, max(frame.time, earliest_time), order)
 
     def is_export_open(self, peer: int, session: int) -> bool:
         neighbor = self.agent.neighbors.get(peer)
@@ -311,8 +335,11 @@ class EmulatedNode(ChannelOutput):
         if self.lag:
             frame.sender_lag = self.lag
         data = self.payloads.load_frame(peer, frame)
-        if self.frame_history is not None and not isinstance(data, list):
-            self.frame_history.record_emission(peer, frame, data)
+        history = self.frame_history
+        if history is not None and not isinstance(data, list):
+            history.record_emission(peer, frame, data)
+            # A restart may continue a transfer only if it can repeat the transfer's frames.
+            self.context.transfer_record_time = NEVER if history.is_full() else history.start_time
         self.outbox.append((peer, frame, data))
 
     def record_burst(self, link: int, burst: Burst) -> None:
@@ -514,11 +541,13 @@ class EmulatedNode(ChannelOutput):
         if is_up and arrival + self._processing_delay > self._last_crash_time:
             redundant_size = self.agent.receive_batch(peer, link, arrival, frame.batch)
             wall_delay = 0
+            late_arrival: int = arrival + self.now - frame.time  # a repeated frame may be overdue
             if (pace := self.pace) is not None:
-                wall_delay = pace.compute_running_time(arrival) - pace.compute_running_time(end)
+                wall_delay = pace.compute_running_time(late_arrival)
+                wall_delay -= pace.compute_running_time(end)
                 wall_delay += self.lag - frame.sender_lag
             elif self._speed:
-                wall_delay = int((arrival - end) / self._speed)
+                wall_delay = int((late_arrival - end) / self._speed)
             if not inbound.is_recorded:
                 self._ledger.record_reception(
                     self.now,

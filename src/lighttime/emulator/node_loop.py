@@ -29,7 +29,6 @@ from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS
 from lighttime.emulator.sync.table import PROMISED_ROUND_COUNT, STARTED_ROUND_COUNT
 from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
 from lighttime.plan.model import ContactTable
-from lighttime.protocol.custody.transfer_records import store_sent_time
 
 # No event runs while this many payload bytes wait for a commit. Sockets are always read.
 MAX_HELD_BYTES: Final = 32_000_000
@@ -181,6 +180,7 @@ class NodeLoop:
             self._repeater.handle_records()
         if inbox.awaits_repeats and self._pacer.origin:
             self._repeater.request_frames(self._pacer.admission_time)
+        self._repeater.exchange_inventories()
 
     def _get_input_time(self) -> int:
         """Return the plan time before which the node has all its frames."""
@@ -290,7 +290,9 @@ class NodeLoop:
             wake_time = safe_time  # so that the clock of an idle node can follow the wall clock
         if safe_time > self._plan_end or wake_time > self._changes.load_limit:
             wake_time = NEVER
-        sync.report_times(min(bound, self._changes.change_time), wake_time)
+        bound = min(bound, self._changes.change_time)
+        sync.inbox.promised_time = max(sync.inbox.promised_time, bound)
+        sync.report_times(bound, wake_time)
 
     def _wait_for_progress(self) -> None:
         sync = self._sync
@@ -336,8 +338,6 @@ class NodeLoop:
             return
         committer = self.node.committer
         time: int = self._status.row[STATUS_PLAN_TIME]
-        if not self._held_messages and not self._sync.is_blocked():
-            store_sent_time(self.node.agent.journal, time)
         if self._pacer.request_clock_commit(time, time - self.node.now):
             committer.paced_time = time
             committer.write_commit(self.node.now, False)

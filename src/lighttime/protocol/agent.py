@@ -28,11 +28,7 @@ from lighttime.protocol.custody.holdings import (
 )
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Location
-from lighttime.protocol.custody.transfer_records import (
-    delete_transfer,
-    has_left_process,
-    read_transfers,
-)
+from lighttime.protocol.custody.transfer_records import delete_transfer, read_transfers
 from lighttime.protocol.custody.unreadable import UnreadableBundles
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.expiry import Expiry
@@ -130,8 +126,7 @@ class Agent:
         """Continue or delete each `TransferRecord`. Return whether ranges may have been split."""
         records = read_transfers(self.journal.values)
         for record in records:
-            is_sent = is_enabled and has_left_process(self.journal.values, record)
-            if not (is_sent and self._get_neighbor(record.peer).resume_transfer(record)):
+            if not (is_enabled and self._get_neighbor(record.peer).resume_transfer(record)):
                 delete_transfer(self.journal, record.session)
         return is_enabled and len(records) > 0
 

@@ -20,6 +20,7 @@ UNNUMBERED: Final = -1
 # The other values of `MessageHeader.sequence` in a paced run; see `frame_repeats`.
 REPEATED: Final = -2  # the frames are for a receiver that has restarted
 CONTROL_MESSAGE: Final = -3  # the payload is a record, and there are no frames
+MISSING: Final = -4  # the frames are from a sender that has restarted
 # The active time of frames that cause no output. Their receiver reads them at its next grant.
 PASSIVE: Final = NEVER - 1
 HEADER_SIZE: Final = 32

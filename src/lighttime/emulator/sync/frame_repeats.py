@@ -1,8 +1,11 @@
-"""The exchange in which a restarted paced node gets its frames in flight from their senders.
+"""The exchanges in which a restarted paced node recovers the frames in flight to it and from it.
 
 The node sends a request to each neighbor that may have such frames, and processes no event but
 its start until each has answered with the frames and a completion. In normal operation, it
 acknowledges its durable cursors, so that the senders can delete their `FrameHistory`.
+
+The node's own frames may have died with its process or its host. It asks their receivers for an
+inventory, without waiting for it, and sends the stored frames that they lack.
 """
 
 import secrets
@@ -13,9 +16,20 @@ from typing import Final
 
 import msgspec
 
-from lighttime.emulator.frame_history import MAX_WORD_COUNT, Cursors, FrameHistory, SentFrame
+from lighttime.emulator.frame_history import (
+    MAX_WORD_COUNT,
+    Cursors,
+    FrameHistory,
+    FrameKey,
+    SentFrame,
+)
 from lighttime.emulator.node import MAX_REPEAT_AGE
-from lighttime.emulator.sync.frame_message import CONTROL_MESSAGE, REPEATED, OutboundMessage
+from lighttime.emulator.sync.frame_message import (
+    CONTROL_MESSAGE,
+    MISSING,
+    REPEATED,
+    OutboundMessage,
+)
 from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, Synchronizer
 
 _ACKNOWLEDGEMENT_PERIOD_SECONDS: Final = 2.0
@@ -37,12 +51,22 @@ class Completion(msgspec.Struct, array_like=True, tag=2):
     nonce: int  # of the request
 
 
-Record = Acknowledgement | Request | Completion
+class InventoryRequest(msgspec.Struct, array_like=True, tag=3):
+    nonce: int  # identifies the process of the restarted node
+
+
+class Inventory(msgspec.Struct, array_like=True, tag=4):
+    nonce: int  # of the request
+    cursors: Cursors
+    queued_keys: list[FrameKey]
+
+
+Record = Acknowledgement | Request | Completion | InventoryRequest | Inventory
 _decode_record: Final = msgspec.msgpack.Decoder(Record).decode
 
 
 class FrameRepeater:
-    """Both ends of the exchange. Its messages must follow the node's earlier ones in order."""
+    """Both ends of the exchanges. Its messages must follow the node's earlier ones in order."""
 
     def __init__(self, sync: Synchronizer) -> None:
         self._sync = sync
@@ -54,6 +78,12 @@ class FrameRepeater:
         self._messages: list[OutboundMessage] = []
         # By peer: the nonce of its request, and the frames that are still to send.
         self._answers: dict[int, tuple[int, deque[SentFrame]]] = {}
+        # The receivers whose inventory this node awaits, and the frames that the others lack.
+        self._unconfirmed_peers = set(self._history.list_peers() if sync.is_recovered else ())
+        self._missing_frames: dict[int, deque[SentFrame]] = {}
+        self._inventory_request_time = 0.0
+        self._inventory_retry_period = _RETRY_PERIOD_SECONDS
+        self._inventory_nonces: dict[int, int] = {}  # of the unanswered requests, by peer
         self._durable_cursors: Cursors = {}
         # The cursors of the store commits up to `_written_ticket`.
         self._written_cursors: Cursors = {}
@@ -66,7 +96,7 @@ class FrameRepeater:
         return history
 
     def has_output(self) -> bool:
-        return bool(self._messages or self._answers)
+        return bool(self._messages or self._answers or self._missing_frames)
 
     def handle_records(self) -> None:
         inbox = self._sync.inbox
@@ -80,22 +110,42 @@ class FrameRepeater:
                 if peer not in self._answers or self._answers[peer][0] != record.nonce:
                     repeats = self._history.list_repeats(peer, record.cursors, is_open)
                     self._answers[peer] = record.nonce, deque(repeats)
+            elif isinstance(record, InventoryRequest):
+                self._inventory_nonces[peer] = record.nonce
+            elif isinstance(record, Inventory):
+                if record.nonce == self._nonce and peer in self._unconfirmed_peers:
+                    self._unconfirmed_peers.remove(peer)
+                    keys = record.queued_keys
+                    if frames := self._history.list_missing_frames(peer, record.cursors, keys):
+                        self._missing_frames[peer] = deque(frames)
             elif record.nonce == self._nonce and self._awaited_peers:
                 self._awaited_peers.discard(peer)
-                if not self._awaited_peers:
-                    inbox.end_repeats()
+                inbox.awaits_repeats = bool(self._awaited_peers)
 
     def request_frames(self, time: int) -> None:
         """Send the due requests. No node had passed plan time `time` when this one joined."""
         if self._awaited_peers is None:
             self._awaited_peers = self._find_senders(time)
-            if not self._awaited_peers:
-                self._sync.inbox.end_repeats()
+            self._sync.inbox.awaits_repeats = bool(self._awaited_peers)
         if monotonic() >= self._request_time:
             self._request_time = monotonic() + _RETRY_PERIOD_SECONDS
             for peer in self._awaited_peers:
                 cursors = self._history.get_cursors(self._inbound_links[peer])
                 self._add_record(peer, Request(self._nonce, cursors))
+
+    def exchange_inventories(self) -> None:
+        """Send the due requests for an inventory, and the answers to those of other nodes."""
+        if self._unconfirmed_peers and monotonic() >= self._inventory_request_time:
+            self._inventory_request_time = monotonic() + self._inventory_retry_period
+            self._inventory_retry_period *= 2  # so that the socket of a suspended peer never fills
+            for peer in self._unconfirmed_peers:
+                self._add_record(peer, InventoryRequest(self._nonce))
+        # An earlier inventory would lack the repeats, which the peer would then send twice.
+        while self._inventory_nonces and not self._sync.inbox.awaits_repeats:
+            peer, nonce = self._inventory_nonces.popitem()
+            links, history = self._inbound_links[peer], self._history
+            keys = history.list_queued_keys(links)
+            self._add_record(peer, Inventory(nonce, history.get_cursors(links), keys))
 
     def run_periodic_tasks(self) -> None:
         """Acknowledge the durable cursors, and store no frames while the disk is nearly full."""
@@ -118,22 +168,27 @@ class FrameRepeater:
         self._written_cursors, self._written_ticket = history.take_written_cursors(), ticket
 
     def take_messages(self) -> list[OutboundMessage]:
-        """Return the pending records, and the next frames of the answers up to MAX_STEP_BYTES."""
+        """Return the pending records, and the next stored frames up to MAX_STEP_BYTES."""
         size = 0
         while self._answers and size < MAX_STEP_BYTES:
             peer = next(iter(self._answers))
             nonce, frames = self._answers[peer]
             if frames:
-                size += self._add_repeats(peer, frames)
+                size += self._add_repeats(peer, frames, REPEATED)
             else:
                 del self._answers[peer]
                 self._add_record(peer, Completion(nonce))
+        while self._missing_frames and size < MAX_STEP_BYTES:
+            peer, frames = next(iter(self._missing_frames.items()))
+            size += self._add_repeats(peer, frames, MISSING)
+            if not frames:
+                del self._missing_frames[peer]
         messages, self._messages = self._messages, []
         return messages
 
-    def _add_repeats(self, peer: int, frames: deque[SentFrame]) -> int:
+    def _add_repeats(self, peer: int, frames: deque[SentFrame], kind: int) -> int:
         """Move the first of `frames` to a message, and return its payload size."""
-        message = OutboundMessage(peer, self._sync.node.now, REPEATED)
+        message = OutboundMessage(peer, self._sync.node.now, kind)
         for _ in range(min(len(frames), _MAX_MESSAGE_FRAME_COUNT)):
             if loaded := self._history.load_frame(frames.popleft()):
                 message.add_frame(*loaded)

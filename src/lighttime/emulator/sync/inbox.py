@@ -2,10 +2,10 @@
 
 from typing import Final
 
-from lighttime.emulator.frame import Frame
 from lighttime.emulator.node import SEQUENCE_BITS, EmulatedNode
 from lighttime.emulator.sync.frame_message import (
     CONTROL_MESSAGE,
+    MISSING,
     REPEATED,
     UNNUMBERED,
     MessageHeader,
@@ -28,12 +28,7 @@ class Inbox:
         self._unnumbered_sequence = _FIRST_UNNUMBERED_SEQUENCE
         self.control_messages: list[tuple[int, bytes]] = []  # with their senders
         self.awaits_repeats = False  # the node may lack frames before its safe time
-        # Of the frames that have arrived meanwhile, each of which may also be repeated.
-        self._frame_keys: set[tuple[int, int, int, int]] = set()
-
-    def end_repeats(self) -> None:
-        self.awaits_repeats = False
-        self._frame_keys.clear()
+        self.promised_time = 0  # the highest bound that the paced node has reported
 
     def get_next_time(self) -> int:
         """Return the time of the node's next event."""
@@ -53,7 +48,8 @@ class Inbox:
             return
         if is_repeated and not self.awaits_repeats:
             return
-        if is_repeated or sequence == UNNUMBERED:
+        is_missing = sequence == MISSING
+        if is_repeated or is_missing or sequence == UNNUMBERED:
             sequence = self._unnumbered_sequence
             self._unnumbered_sequence += header.frame_count
         elif self._is_recovered:
@@ -77,16 +73,11 @@ class Inbox:
                 if has_payloads or not size:
                     payload = memoryview(message)[offset : offset + size]
                     offset += size
-            if not self.awaits_repeats or self._add_frame_key(frame):
-                if is_repeated:
-                    self.node.receive_repeated_frame(header.sender, frame, payload, sequence)
-                else:
-                    self.node.receive_frame(header.sender, frame, payload, sequence)
+            if is_missing:
+                time = self.promised_time
+                self.node.receive_missing_frame(header.sender, frame, payload, sequence, time)
+            elif is_repeated:
+                self.node.receive_repeated_frame(header.sender, frame, payload, sequence)
+            else:
+                self.node.receive_frame(header.sender, frame, payload, sequence)
             sequence += 1
-
-    def _add_frame_key(self, frame: Frame) -> bool:
-        """Return whether `frame` has arrived for the first time."""
-        key = frame.link, frame.time, frame.end, frame.batch.session
-        is_new = key not in self._frame_keys
-        self._frame_keys.add(key)
-        return is_new

@@ -12,7 +12,6 @@ from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Values
 
 _PREFIX: Final = "transfer-1/"  # with the number of the format
-_SENT_TIME_NAME: Final = "sent_time"
 _FIELD_COUNT: Final = 8
 _ENTRY_FIELD_COUNT: Final = 5
 _WORD_SIZE: Final = 8
@@ -46,17 +45,6 @@ def store_transfer(journal: Journal, record: TransferRecord) -> None:
 
 def delete_transfer(journal: Journal, session: int) -> None:
     journal.set_lazy_value(f"{_PREFIX}{session}", ())
-
-
-def store_sent_time(journal: Journal, time: int) -> None:
-    """Note that all frames emitted before `time` have left the node's process."""
-    journal.set_committed_value(_SENT_TIME_NAME, (time,))
-
-
-def has_left_process(values: Values, record: TransferRecord) -> bool:
-    """A driver that holds back no frames stores no sent time."""
-    sent_time = values.get(_SENT_TIME_NAME)
-    return sent_time is None or record.departure < sent_time[0]
 
 
 def read_transfers(values: Values) -> list[TransferRecord]:
