@@ -4,9 +4,13 @@ from dataclasses import replace
 
 import pytest
 
+from lighttime.emulator.frame import Frame
 from lighttime.emulator.in_process import Simulation
+from lighttime.emulator.sync.frame_repeats import FrameRepeater
 from lighttime.ledger import schema
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import BULK, SECOND
+from lighttime.protocol.ltp.messages import Batch
+from lighttime.protocol.range_vectors import create_range
 from lighttime.scenario.run_config import Crash
 from lighttime.store.memory import MemoryStore
 from tests.emulator.test_frame_history import (
@@ -18,6 +22,7 @@ from tests.emulator.test_frame_history import (
     kill_node,
     start_simulation,
 )
+from tests.emulator.test_synchronizer import start_line
 from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from verification.fault_simulation import read_rows
 
@@ -129,3 +134,37 @@ def test_frames_that_were_due_during_a_scripted_crash_stay_lost():
     commit_nodes(simulation, 700)
     kill_node(simulation, SENDER)
     assert count_delivered(simulation) == 0
+
+
+def test_restarted_process_sends_only_the_frames_that_the_inventory_lacks():
+    with start_line(speed=1.0) as host:
+        sender, receiver = host.syncs[SENDER], host.syncs[RECEIVER]
+        for sync in (sender, receiver):
+            sync.node.start_frame_history(0)
+            sync.node.run_event(0)
+        batch = Batch(1, BULK, 0, create_range(0, 1), None)
+        frames = [Frame(time_s * SECOND, 0, 0, 0, 0, 0, 1, batch) for time_s in (20, 30)]
+        for frame in frames:
+            sender.node.frame_history.record_emission(RECEIVER, frame, None)
+        receiver.node.receive_frame(SENDER, frames[1], None, 0)
+        receiver.inbox.promised_time = 25 * SECOND
+        sender.is_recovered = True
+        repeaters = {sync: FrameRepeater(sync) for sync in (sender, receiver)}
+
+        def count_exchanged_frames():
+            frame_count = 0
+            for sync in (sender, receiver) * 3:
+                sync.loop.poll(0), sync.loop.poll(0)
+                repeaters[sync].handle_records()
+                repeaters[sync].exchange_inventories()
+                for message in repeaters[sync].take_messages():
+                    frame_count += len(message.frames)
+                    sync.send_unnumbered_message(message)
+            return frame_count
+
+        receiver.inbox.awaits_repeats = True
+        assert count_exchanged_frames() == 0
+        receiver.inbox.awaits_repeats = False
+        assert count_exchanged_frames() == 1
+        assert receiver.node.get_next_time() == 25 * SECOND
+        assert count_exchanged_frames() == 0
