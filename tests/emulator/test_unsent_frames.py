@@ -29,12 +29,14 @@ from verification.fault_simulation import read_rows
 
 def withhold_frames(simulation, start_s, end_s):
     """Return the frames of that interval, which stay in the sender's process or coordinator."""
-    frames = []
-    commit_nodes(simulation, start_s)
-    simulation._send_frame = lambda *arguments: frames.append(arguments)
-    commit_nodes(simulation, end_s)
-    del simulation._send_frame
+    simulation.run_until(start_s * SECOND)
+    sender = simulation.nodes[SENDER]
+    while (time := sender.get_next_time()) <= end_s * SECOND:
+        sender.run_event(time)
+    frames, sender.outbox = sender.outbox, []
     assert frames
+    sender.committer.write_commit(sender.now, True)
+    simulation.run_until(end_s * SECOND)
     return frames
 
 
@@ -59,13 +61,9 @@ def start_idle_pass(has_history=True, **changes):
 @pytest.mark.parametrize("max_word_count", [None, 0, 1, 1_000_000])
 def test_blocks_that_never_left_are_delivered_within_the_pass(max_word_count):
     simulation = start_idle_pass(max_word_count is not None)
-    sender = simulation.nodes[SENDER]
     if max_word_count is not None:
-        sender.frame_history.max_word_count = max_word_count
-    simulation._send_frame = lambda *_: None
-    simulation.run_until(300 * SECOND)
-    sender.committer.write_commit(sender.now, True)
-    del simulation._send_frame
+        simulation.nodes[SENDER].frame_history.max_word_count = max_word_count
+    withhold_frames(simulation, 0, 300)
     kill_node(simulation, SENDER)
     assert count_delivered(simulation) == 10
 
@@ -85,8 +83,8 @@ def test_original_that_follows_its_repeat_is_dropped():
     simulation = start_simulation()
     frames = withhold_frames(simulation, 20, 50)
     kill_node(simulation, SENDER)
-    for arguments in frames:
-        simulation._send_frame(*arguments)
+    for sequence, (_, frame, data) in enumerate(frames):
+        simulation.nodes[RECEIVER].receive_frame(SENDER, frame, data, sequence)
     assert count_delivered(simulation) == BUNDLE_COUNT
     ends = read_receptions(simulation)["end"]
     assert len(set(ends)) == len(ends)
