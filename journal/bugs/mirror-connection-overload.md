@@ -31,7 +31,10 @@ in a plan of 20 s at `--speed 1`. The two shared 20 cores of a machine with a lo
 | 96 | The plan has ended, and the nodes close |
 | 140 | Exit status 0: all bundles are delivered, the audit has passed, and the hosts have deleted the stores |
 
-That is one run. A run with 2,500 mirrors per host has not been repeated.
+That is one run.
+
+**Later** (known bug K107), sessions became threads of a few workers, which replaced the limit on handshakes ([paced-recovery](../paced-recovery.md)). `stress` with 2,800 nodes then ran on three
+eight-core VMs, one of which had 2,520 mirrors in 40 workers and 587 MB. The clock ran within 56 s of the command, clients were served, and the audit passed. That is one run, without faults.
 
 **Cost.** After a failed attempt, a node waits about 5 ms per mirror on that host: 12 s with 2,500.
 

@@ -42,7 +42,8 @@ _TIME_STEP_COUNT: Final = 256
 _MIN_NODE_DISK: Final = 1_500_000
 _MIN_UNRESERVED_NODE_DISK: Final = 250_000  # of an unpaced node without payloads
 _MIN_NODE_MEMORY: Final = 3_500_000  # with page tables and other kernel memory
-_MIN_MIRROR_MEMORY: Final = 1_000_000
+_MIN_MIRROR_MEMORY: Final = 100_000
+_MIN_MIRROR_SERVER_MEMORY: Final = 2_000_000
 # The rest is fitted to measured runs (journal/resource-estimates.md).
 # A payload file over the bytes that are allocated in it. Up to 1.7 was measured.
 _MAX_FILE_RATIO: Final = 2
@@ -70,7 +71,7 @@ _LAUNCHER_MEMORY: Final = 150_000_000
 _SUPERVISOR_MEMORY: Final = 80_000_000  # with the coordinator
 _NODE_MEMORY: Final = 9_500_000
 _IDLE_DISCARD_SAVING: Final = 1_000_000  # per node
-_MIRROR_MEMORY: Final = 4_000_000
+_MIRROR_MEMORY: Final = 400_000
 _NEIGHBOR_MEMORY: Final = 25_000  # per node and neighbor
 _RECORD_NODE_MEMORY: Final = 150
 _MAX_NODE_MEMORY_GROWTH: Final = 4_000_000
@@ -306,7 +307,9 @@ class ResourceModel:
         return ResourceEstimate(
             descriptor_count=count_required_descriptors(neighbor_count),
             task_count=2 * (count + session_count) + 3,
-            min_memory_bytes=min_node_memory * count + _MIN_MIRROR_MEMORY * session_count,
+            min_memory_bytes=min_node_memory * count
+            + _MIN_MIRROR_MEMORY * session_count
+            + _MIN_MIRROR_SERVER_MEMORY * bool(session_count),
             expected_memory_bytes=int(memory),
             in_process_memory_bytes=int(
                 base_memory + _SUPERVISOR_MEMORY + heap_size + audit_memory
