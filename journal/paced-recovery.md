@@ -47,10 +47,10 @@ changes below meet the targets there?
 
 | Change | What it removes | Evidence |
 |---|---|---|
-| Sessions are threads of two workers per core | A fork per session, made in turn by one process; a limit of eight handshakes, whose slots starved nodes held | Per mirror: 130 page faults instead of 1,900, and 0.23 MB instead of 5 MB |
+| Sessions are threads of two workers per core | A fork per session, made in turn by one process; a limit of eight handshakes, whose slots starved nodes held | Per mirror: 450 page faults instead of 1,900 per session, and 0.23 MB instead of 5 MB |
 | A node keeps the connection of its recovery | Half of all sessions, and each mirror's second verification of its ledger and payloads | 2,000 sessions instead of 4,000 |
 | The daemon holds a connection until the mirror server listens | A sleep of 2 to 7 s after one refused connection | Not measured alone |
-| A spare supervisor warms up while an epoch is expected or unconfirmed, and a host rejoins only once it is ready | Imports; on another processor than the build's, Numba compiles for 26 s | A fresh machine compiled for 27 s while the run served, and forked its nodes 2 s after the installation |
+| A spare supervisor warms up while an epoch is expected or unconfirmed, and a host rejoins only once it is ready | Imports; on another processor than the build's, Numba compiles for 26 s | A fresh machine compiled for 27 s while the run served, and began its forks 3 s after the installation |
 | That supervisor also compiles the kernels of the heap template | A compilation at a host's first epoch with 200 nodes | From the status table to the first fork: 3.5 s, then 1 s |
 | The daemon decodes its assignment once, and builds no `HostState` per connection | Interpreter time that 1,300 client retries per second took from the change of epoch | Routing had 39% of the daemon's samples, and then 16% (other machines) |
 | A link decodes only the last two frames | Two more decodings of each log | Not measured alone |
@@ -102,7 +102,7 @@ got `NodeUnreachableError` in both runs. The reboots of aabbd0fe took far less t
 - **The CPU time of the nodes' start on the busiest host,** 7 to 12 s, for which the others wait. In a profile of 14 s on that host, 429 nodes took 32 s, the mirror workers 18 s, and the daemon and the
   supervisor's forks 12 s. TLS was 8 s of that, and page faults 8 s. The nodes of a lost host move together, so one host can have 674 and the other 326.
 - **Serial steps of about 6 s:** the proposal's two readings of all replicas (2 s, and 0.5 s of detection), the exit of the old processes (1.3 s), the supervisor's input and template (1 s), and the start of the clock.
-  That start takes 0.3 to 0.8 s, but four times it took about 2 s, with three writes of each voter's record; the launcher and a daemon probably obstruct each other.
+  That start takes 0.3 to 0.8 s, but five times it took about 2 s, with three writes of a voter's record where that was sampled; the launcher and a daemon probably obstruct each other.
 - **Every node restarts in a new epoch.** Reaching the timeout plus 10 s needs the nodes of the surviving hosts to enter it without a restart, which changes the fencing.
 
 After a partition of 25 s, clients wait another 12 s, probably for the mirror links' retry delay and TCP's backoff; that was not traced.
