@@ -1,6 +1,7 @@
 """A run of many nodes moves its payloads on threads only if that pays, and fits the machine."""
 
 import resource
+from itertools import permutations
 
 import pytest
 from msgspec import structs
@@ -49,3 +50,14 @@ def test_threads_need_an_unlimited_address_space(monkeypatch, limit):
     monkeypatch.setattr(resource, "getrlimit", get_limits)
     uses_threads = large_transfers.should_move_on_threads(make_star(100_000).plan, Settings())
     assert uses_threads is (limit is None)
+
+
+@pytest.mark.parametrize(("node_count", "expected"), [(9, True), (10, False)])
+def test_threads_need_few_links_per_node(monkeypatch, node_count, expected):
+    machine = Machine(4, 1024, 4096, 10**10, 10**10)
+    monkeypatch.setattr(large_transfers, "describe_machine", lambda _: machine)
+    monkeypatch.setattr(large_transfers, "_has_address_limit", lambda: False)
+    names = [f"node{index}" for index in range(node_count)]
+    contacts = [(*pair, 0, 9000) for pair in permutations(names, 2)]
+    plan = make_scenario(contacts, [make_flow(*names[:2], size=100_000)]).plan
+    assert large_transfers.should_move_on_threads(plan, Settings()) is expected

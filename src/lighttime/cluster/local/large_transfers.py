@@ -21,6 +21,8 @@ from lighttime.solvers.traffic_profile import count_ranges
 _MIN_MEAN_RANGE_SIZE: Final = 64_000
 _THREADS_PER_NODE: Final = 3  # and up to one per link
 _MAX_THREAD_COUNT: Final = 8192
+# The thread of a link takes about 170 kB, which the memory estimates omit.
+_MAX_LINKS_PER_NODE: Final = 8
 _MAX_INBOUND_COUNT: Final = 1024  # at most the backlog of `create_listener`
 # A process with threads discards no pages. The nodes may take this much of memory and tasks.
 _NODE_MEMORY: Final = 13_000_000
@@ -44,6 +46,8 @@ def should_move_on_threads(plan: Plan, settings: Settings) -> bool:
     """Return whether the transfers of `plan` are large, and this machine has room for threads."""
     thread_count = _THREADS_PER_NODE * len(plan.nodes) + len(plan.link_source)
     if thread_count > _MAX_THREAD_COUNT or _has_address_limit():
+        return False
+    if len(plan.link_source) > _MAX_LINKS_PER_NODE * len(plan.nodes):
         return False
     size = sum(flow.count_bytes(plan.end) for flow in plan.flows)
     range_count = sum(count_ranges(flow, plan.end, settings) for flow in plan.flows)
