@@ -148,6 +148,17 @@ def test_rejoin_leaves_the_largest_stores_until_their_home_has_a_mirror():
     assert plan_hosts(50) == "aaab"
 
 
+def test_rejoin_moves_a_large_store_to_a_home_that_would_be_its_only_mirror():
+    layout = make_layout("b", [0, 0], mirror_hosts=[0, 0], home_hosts=[*"ab"])
+    replicas = dict.fromkeys(range(2), 0)
+    inventories = [
+        HostInventory("b", 0, 0, replicas, replicas, mirror_sizes={0: 70}),
+        HostInventory("a"),
+    ]
+    planned = plan_shared_epoch(layout, list_hosts("ba"), inventories, 0, max_copy_size=50)
+    assert list(map(planned.get_host_name, planned.node_hosts)) == ["a", "b"]
+
+
 def test_a_pause_of_the_observer_is_not_the_silence_of_other_hosts(monkeypatch):
     layout = make_layout("ab", [0], failover_timeout=10 * SECOND)
     monkeypatch.setattr(FailureDetector, "_probe_host", lambda *_: None)

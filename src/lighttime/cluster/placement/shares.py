@@ -62,8 +62,9 @@ def plan_shared_epoch(
 
     The nodes of a run that fits one host stay where they are, since a move would gain nothing.
     So do nodes with stores, unless the last epoch has started and not failed: a node's watermark
-    may show a rollback, and stays on its host. A node that would exceed its home's `max_copy_size`
-    gets a mirror there, which is copied while the run continues, and moves in a later epoch.
+    may show a rollback, and stays on its host. With two mirrors, a node that would exceed its
+    home's `max_copy_size` gets one there, which is copied while the run continues, and moves in a
+    later epoch.
     """
     planned = plan_epoch(layout, hosts, inventories, required_epoch, is_forced=is_forced)
     if not can_move_nodes(layout):
@@ -75,7 +76,8 @@ def plan_shared_epoch(
         for node, home in enumerate(homes)
         if home in worker_names and home != planned.get_host_name(planned.node_hosts[node])
     }
-    moves = _limit_moves(moves, inventories, required_epoch, max_copy_size)
+    if planned.second_mirror_hosts:  # a node waits for the copy to its only mirror in any case
+        moves = _limit_moves(moves, inventories, required_epoch, max_copy_size)
     is_verified = required_epoch == NO_EPOCH or (required_epoch == layout.epoch and not has_failed)
     if moves and len(set(homes)) > 1 and is_verified and not planned.is_forced:
         members = {host.name: host for host in (*layout.hosts, *hosts)}
