@@ -110,9 +110,6 @@ def test_idle_nodes_discard_only_on_a_host_whose_memory_they_fill(monkeypatch):
     assert heap_template.choose_idle_discard_period(10_000) == 12.5 * SECOND
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/open-idle-discard-estimate.md"
-)
 def test_no_idle_discards_are_expected_of_nodes_that_sleep_under_half_a_second(monkeypatch):
     """Each of 300 nodes wakes for its status within 450 ms."""
     monkeypatch.setattr(heap_template, "get_total_bytes", lambda: 4 * 10**9)

@@ -48,6 +48,8 @@ _PERIOD_FACTOR: Final = 3
 TEMPLATE_NODE_MEMORY: Final = 4_400_000
 # If the nodes take over 1/n of the memory, idle ones discard theirs (journal/node-memory.md).
 _MEMORY_DIVISOR: Final = 4
+# With fewer nodes, the status period of `unpaced_loop` ends most waits before they count as idle.
+_MIN_IDLE_DISCARD_NODE_COUNT: Final = 500
 # Each core has one of those discards in this wall time, which is about ten times its cost.
 _IDLE_DISCARD_INTERVAL: Final = 40 * MILLISECOND
 _THREAD_POLL_SECONDS: Final = 0.001
@@ -312,6 +314,8 @@ def _has_other_threads() -> bool:
 
 def needs_idle_discards(node_count: int) -> bool:
     """Return whether `node_count` unpaced nodes take enough memory to spend CPU time on it."""
+    if node_count < _MIN_IDLE_DISCARD_NODE_COUNT:
+        return False
     return node_count * TEMPLATE_NODE_MEMORY * _MEMORY_DIVISOR > get_total_bytes()
 
 
