@@ -47,7 +47,10 @@ def collect_removed_hosts(directory: Path, manifest: Manifest) -> list[str]:
     def collect_host(name: str) -> bool:
         with contextlib.suppress(OSError, RunError):
             if daemon := daemons.get(name):
-                daemon.collect_earlier_files(directory, None)
+                status = daemon.get_status()
+                # Only a host of the epoch has its assignment, so this is that host's old address.
+                if (status.epoch, status.epoch_id) != (layout.epoch, layout.epoch_id):
+                    daemon.collect_earlier_files(directory, None)
                 return True
         return False
 

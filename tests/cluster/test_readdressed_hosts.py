@@ -1,15 +1,11 @@
+"""A daemon that a hosts file lists at another address may still answer at its previous one."""
+
 import contextlib
 import dataclasses
 import socket
 import threading
 
-import pytest
-
 from tests.cluster.test_removed_hosts import CAPTURE_NAME, start_captured_run
-
-
-class RepeatedCaptureError(Exception):
-    pass
 
 
 def copy_bytes(source, target):
@@ -44,9 +40,6 @@ def forward_port(port):
             listener.shutdown(socket.SHUT_RDWR)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RepeatedCaptureError, reason="journal/bugs/open-repeated-capture.md"
-)
 def test_a_host_is_not_collected_again_at_its_previous_address(testbed):
     cluster, _ = start_captured_run(testbed, "ab")
     with forward_port(cluster.daemons["a"].port) as port:
@@ -54,5 +47,4 @@ def test_a_host_is_not_collected_again_at_its_previous_address(testbed):
         cluster.move_run("ab")
         testbed.run_command("stop", "run")
     _, *repeated_paths = cluster.run_directory.rglob(CAPTURE_NAME)
-    if repeated_paths:
-        raise RepeatedCaptureError(repeated_paths)
+    assert not repeated_paths
