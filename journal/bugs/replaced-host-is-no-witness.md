@@ -8,6 +8,6 @@
   `resume` commands and the announcements therefore ask it. If the successor has the same login and `directory`, no second daemon is started on that disk.
 - **Same mistake elsewhere:** A superseded host did not compare its commits with a successor of its own name. A host that kept its address and changed its
   `directory` had no entry to retire: `run.json` now lists the earlier directories, which the host's current daemon reads before the audit.
-- **Limits:** `extract` does not read an earlier directory. A machine whose address and port a successor has taken cannot be reached.
+- **Limits:** A machine whose address and port a successor has taken cannot be reached.
 - **Cost:** `stop` and `extract` wait for the previous address of a moved host, as for an omitted one: up to 3 s, or 15 s for OpenSSH.
 - **Test:** `tests/cluster/test_replaced_witnesses.py`, `tests/cluster/test_copy_holders.py`.

@@ -4,9 +4,11 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from tests.support.backups import back_up_host, continue_on, pause_run
+from tests.support.cluster import Daemon, wait_until
 
 
 @pytest.fixture
@@ -29,6 +31,9 @@ def restored_cluster(ssh_cluster, testbed):
 
 def replace_host(cluster, testbed):
     """Continue with another machine as host b, while the old one refuses logins."""
+    # The replacement shares this machine, so it could read the old directory if that were recorded.
+    layout = replace(read_manifest(cluster.run_directory).layout, used_directories=[])
+    update_manifest(cluster.run_directory, layout=layout, host_directories={})
     old_directory = cluster.daemons.pop("b").directory
     cluster.start_daemons("b")
     cluster.directories["b"] = testbed.directory / "replacement"
@@ -45,8 +50,6 @@ def test_audit_asks_a_host_whose_name_a_replacement_has(restored_cluster, testbe
     replace_host(restored_cluster, testbed)
     if not has_launcher:
         restored_cluster.launcher.kill()
-        # The replacement shares this machine, so it could read the old directory too.
-        update_manifest(restored_cluster.run_directory, former_directories={})
     assert "have diverged" in testbed.run_command("stop", "run", expected_status=1)
 
 
@@ -64,3 +67,19 @@ def test_audit_reads_the_earlier_directory_of_a_host(restored_cluster, testbed):
     continue_on(restored_cluster, "ab")
     output = testbed.run_command("stop", "run", expected_status=1)
     assert f"host b (its earlier directory {testbed.directory / 'b'}) knows of" in output
+
+
+def test_earlier_directory_outlasts_a_rename_and_the_run_directory(restored_cluster, testbed):
+    cluster = restored_cluster
+    directory = cluster.directories["c"] = testbed.directory / "c"
+    cluster.daemons["c"] = Daemon(None, directory, cluster.daemons.pop("b").port)
+    continue_on(cluster, "ac")
+    cluster.launcher.kill()
+    shutil.rmtree(cluster.run_directory)
+    cluster.start_resume("ac")
+    wait_until((cluster.run_directory / "endpoints.json").exists, "the directory is rebuilt")
+    output = testbed.run_command("stop", "run", expected_status=1)
+    assert f"host c (its earlier directory {testbed.directory / 'b'}) knows of" in output
+    testbed.run_command("extract", "run", "--out", "out", expected_status=1)
+    saved = sorted(path.read_text() for path in (testbed.directory / "out").glob("[!.]*"))
+    assert saved == ["after", "early", "late", "paused"]

@@ -18,7 +18,7 @@ from lighttime.client.held_bundles import is_export_readable
 from lighttime.client.inventory import Inventory
 from lighttime.client.output_directory import OutputDirectory
 from lighttime.cluster.launch.epoch_change import describe_missing_majority
-from lighttime.cluster.launch.held_collection import fetch_held_bundles
+from lighttime.cluster.launch.held_collection import fetch_held_bundles, list_diverged_exports
 from lighttime.cluster.launch.status import poll_run
 from lighttime.cluster.manifest import Manifest, read_manifest
 from lighttime.plan.errors import InputError, group_messages
@@ -46,6 +46,28 @@ def save_submissions(
     return len(identities) - len(bundles) + print_saved(output.path, bundles, results)
 
 
+def save_inventories(
+    inventories: list[Inventory], converter: Converter, output: OutputDirectory
+) -> int:
+    """Save each submission from the first inventory that has it. Return how many are not intact."""
+    unsaved_count = 0
+    # Histories that have diverged reuse an identity, but not with its creation time.
+    saved_keys: set[tuple[Identity, int]] = set()
+    for inventory in inventories:
+        keys = {
+            identity: (identity, entry.created)
+            for identity in inventory.submissions
+            if (entry := inventory.describe_submission(identity, 0))
+        }
+        for identities in inventory.number_submissions().values():
+            pending = {
+                n: item for n, item in identities.items() if keys.get(item) not in saved_keys
+            }
+            unsaved_count += save_submissions(inventory, pending, converter, output)
+        saved_keys.update(keys.values())
+    return unsaved_count
+
+
 def describe_unended_run(run_directory: Path, manifest: Manifest) -> str:
     """Say why the run cannot end by itself, or raise InputError if it can."""
     failure = manifest.failure
@@ -64,25 +86,28 @@ def describe_unended_run(run_directory: Path, manifest: Manifest) -> str:
     )
 
 
-def load_inventory(
+def load_inventories(
     resources: contextlib.ExitStack, run_directory: Path, manifest: Manifest, nodes: Sequence[Node]
-) -> Inventory:
-    """Only the exports of closed stores go to RUN/held; the others last until `resources` close."""
+) -> list[Inventory]:
+    """Return the run's inventory, and then one for each history that a rollback has undone.
+
+    Only the exports of closed stores go to RUN/held; the others last until `resources` close.
+    """
     if not manifest.layout.hosts:
-        return Inventory(run_directory, nodes)
+        return [Inventory(run_directory, nodes)]
     indexes = list(range(len(nodes)))
     if manifest.closed_nodes:
         collect_held_bundles(run_directory, indexes)
         indexes = [node for node in indexes if not is_export_readable(run_directory, node)]
         if not indexes:
-            return Inventory(run_directory, nodes)
+            return [Inventory(run_directory, nodes)]
     temporary = tempfile.TemporaryDirectory(prefix="extract-", dir=run_directory)
     directory = Path(resources.enter_context(temporary))
     if not manifest.closed_nodes:
         collect_held_bundles(run_directory, indexes, directory)
-        return Inventory(directory, nodes)
+        return [Inventory(path, nodes) for path in (directory, *list_diverged_exports(directory))]
     fetch_held_bundles(run_directory, indexes, directory)  # the hosts' errors are printed above
-    return Inventory(run_directory, nodes, directory)
+    return [Inventory(run_directory, nodes, directory)]
 
 
 def extract_command(
@@ -98,16 +123,14 @@ def extract_command(
     nodes = [] if run_config.speed is None else run_config.plan.nodes  # unpaced: no clients
     converter = Converter(run_config)
     with contextlib.ExitStack() as resources:
-        inventory = load_inventory(resources, run_directory, manifest, nodes)
+        inventories = load_inventories(resources, run_directory, manifest, nodes)
+        inventory = inventories[0]
         if nodes and len(inventory.problems) == len(nodes):
             raise InputError(*group_messages(inventory.problems))
         mailbox_name = f"{manifest.layout.run_id}/extract"
         output = resources.enter_context(OutputDirectory(output_directory, mailbox_name))
         output.forget_acknowledged(sys.maxsize)  # each call saves all bundles
-        unsaved_count = sum(
-            save_submissions(inventory, identities, converter, output)
-            for identities in inventory.number_submissions().values()
-        )
+        unsaved_count = save_inventories(inventories, converter, output)
     for entry in inventory.reports.values():
         print(describe_report(converter.build_report(entry)))
     # No store of a failed run is closed.

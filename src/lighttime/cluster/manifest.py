@@ -13,7 +13,7 @@ from lighttime.cluster.errors import RunError as RunError
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
-from lighttime.cluster.placement.layout import Layout, Origin
+from lighttime.cluster.placement.layout import HostDirectory, Layout, Origin
 from lighttime.migrations.run_records import migrate_run_record
 from lighttime.plan.directory_pin import pin_directory
 from lighttime.plan.errors import InputError
@@ -31,7 +31,8 @@ class Manifest(msgspec.Struct, frozen=True):
     job_count: int | None = None  # the processes of an in-process run, if the user chose them
     key_file: str = ""
     host_directories: dict[str, str] = {}  # by host name: where its daemon last had the run
-    former_directories: dict[str, list[str]] = {}  # earlier `host_directories`, by host name
+    # Those that `layout` lacks, since it is fixed within an epoch; see `list_used_directories`.
+    pending_directories: list[HostDirectory] = []
     # A host's directory was copied in this epoch. The next one makes the original out of date.
     copied_epoch: int = -1
     has_started: bool = False  # every node has been running, in any epoch

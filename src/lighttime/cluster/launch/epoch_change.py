@@ -32,6 +32,7 @@ from lighttime.cluster.launch.provisioning import (
     install_epoch,
     place_on_hosts,
 )
+from lighttime.cluster.launch.run_daemons import list_used_directories
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.manifest import Manifest, read_manifest, update_manifest
@@ -159,7 +160,9 @@ class _Proposal(EpochProposal):
                 lost_hosts=[],
                 retired_hosts=list_omitted_hosts(self._layout, hosts_file.hosts, directories),
             )
-        return identify_epoch(self._run_directory, replace(next_layout, base_epoch_id=""))
+        used_directories = list_used_directories(self._manifest, next_layout.hosts)
+        next_layout = replace(next_layout, base_epoch_id="", used_directories=used_directories)
+        return identify_epoch(self._run_directory, next_layout)
 
     def _plan_layout(
         self, inventories: list[HostInventory], required_epoch: int, *, is_forced: bool

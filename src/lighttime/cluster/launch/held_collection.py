@@ -9,15 +9,19 @@ from typing import Final, NamedTuple
 
 from lighttime.client.held_bundles import describe_export_damage, lacks_payloads, restore_payloads
 from lighttime.cluster.launch.failover_follower import read_latest_manifest
-from lighttime.cluster.launch.run_daemons import RunDaemons
+from lighttime.cluster.launch.run_daemons import RunDaemons, list_former_directories
 from lighttime.cluster.local.inventory import ReplicaVersion
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.manifest import Manifest, RunError, get_lock_path, open_run
+from lighttime.cluster.placement.commit_extents import CommitExtents, list_diverged_nodes
+from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.plan.directory_pin import restore_paths
 from lighttime.plan.errors import InputError
+from lighttime.store.identity import NO_EPOCH
 from lighttime.transport.cluster_key import read_key
 
 _HOST_ERRORS: Final = (OSError, InputError, RunError)
+_DIVERGED_PREFIX: Final = "diverged-"
 
 
 class _Source(NamedTuple):
@@ -38,7 +42,13 @@ class _Replicas:
         retired = RunDaemons(resources, manifest, layout.retired_hosts, key)
         self._daemons = members.daemons | retired.daemons
         self.problems = list((members.problems | retired.problems).items())  # with the host's name
-        manifest = read_latest_manifest(manifest, [item.entry for item in self._daemons.values()])
+        hosts = [item.entry for item in self._daemons.values()]
+        manifest = read_latest_manifest(manifest, hosts)
+        self._former_paths: dict[str, str] = {}  # by name in `_daemons`
+        for entry in list_former_directories(manifest, hosts, members.paths | retired.paths):
+            daemon = RemoteHost(entry, key, layout.run_id)
+            self._daemons[entry.name] = resources.enter_context(contextlib.closing(daemon))
+            self._former_paths[entry.name] = entry.directory or ""
         self.current_names = {host.name for host in manifest.layout.hosts}
         self.sources = self._list_sources(manifest)
 
@@ -48,7 +58,8 @@ class _Replicas:
         replicas: list[tuple[str, ReplicaVersion]] = []
         for name, daemon in self._daemons.items():
             try:
-                replicas += [(name, replica) for replica in daemon.list_replicas()]
+                versions = daemon.list_replicas(self._former_paths.get(name, ""))
+                replicas += [(name, replica) for replica in versions]
             except _HOST_ERRORS as error:
                 self.problems.append((name, str(error)))
         # An omitted host may have continued the run by itself, after `resume --force`.
@@ -71,14 +82,52 @@ class _Replicas:
         nodes_by_source = defaultdict(list)
         for node in nodes:
             nodes_by_source[self.sources[node].pop(0)].append(node)
-        for (name, is_mirror), source_nodes in nodes_by_source.items():
+        for source, source_nodes in nodes_by_source.items():
+            self._fetch_source(source, source_nodes, directory, has_ended=has_ended)
+
+    def fetch_diverged(self, sources: list[list[_Source]], directory: Path) -> None:
+        """Fetch those `sources`, which are by node, whose host has commits that the run has lost.
+
+        Each gets a subdirectory of `directory`.
+        """
+        hosts: dict[str, CommitExtents] = {}
+        for name in sorted({source.host_name for items in sources for source in items}):
             try:
-                with hold_file_lock(self._lock_path):
-                    self._daemons[name].collect_held_bundles(
-                        directory, source_nodes, has_ended=has_ended, reads_mirrors=is_mirror
-                    )
+                path = self._former_paths.get(name, "")
+                hosts[name] = self._daemons[name].get_commit_extents(NO_EPOCH, None, path)
             except _HOST_ERRORS as error:
                 self.problems.append((name, str(error)))
+        nodes_by_source = defaultdict(list)
+        for name, extents in hosts.items():
+            for node in list_diverged_nodes(extents, hosts.values()):
+                for source in sources[node]:
+                    if source.host_name == name:
+                        nodes_by_source[source].append(node)
+        for index, (source, nodes) in enumerate(nodes_by_source.items()):
+            subdirectory = directory / f"{_DIVERGED_PREFIX}{index}"
+            subdirectory.mkdir()
+            self._fetch_source(source, nodes, subdirectory, has_ended=False)
+
+    def _fetch_source(
+        self, source: _Source, nodes: list[int], directory: Path, *, has_ended: bool
+    ) -> None:
+        name = source.host_name
+        try:
+            with hold_file_lock(self._lock_path):
+                self._daemons[name].collect_held_bundles(
+                    directory,
+                    nodes,
+                    has_ended=has_ended,
+                    reads_mirrors=source.is_mirror,
+                    former_path=self._former_paths.get(name, ""),
+                )
+        except _HOST_ERRORS as error:
+            self.problems.append((name, str(error)))
+
+
+def list_diverged_exports(directory: Path) -> list[Path]:
+    """Return where `fetch_held_bundles` has put the replicas with commits that the run has lost."""
+    return sorted(directory.glob(f"{_DIVERGED_PREFIX}*"))
 
 
 def fetch_held_bundles(
@@ -118,6 +167,8 @@ def _fetch_from_hosts(
     with contextlib.ExitStack() as resources:
         replicas = _Replicas(resources, manifest, lock_path)
         sources, pending = replicas.sources, nodes
+        if not manifest.closed_nodes:
+            replicas.fetch_diverged(sources, target)
         while pending := [n for n in pending if sources[n] and describe_export_damage(target, n)]:
             replicas.fetch_next(pending, target, has_ended=has_ended)
         for node in nodes:  # an older replica supplies only payloads

@@ -47,6 +47,7 @@ from lighttime.cluster.manifest import (
     read_manifest,
     update_manifest,
 )
+from lighttime.cluster.placement.layout import list_host_directories
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.plan.cgroup import check_job_count
 from lighttime.plan.directory_pin import restore_paths
@@ -118,15 +119,18 @@ class Launcher:
             start_time = time.time() - (time.monotonic() - self.start_time)
             origin = provisioning.create_origin(self.run_directory, start_time)
             manifest = provisioning.create_manifest(run_config, layout, origin, hosts_file)
+            paths = {
+                host.name: machine.directory
+                for host, machine in zip(layout.hosts, machines, strict=False)
+                if machine.directory
+            }
+            used_directories = list_host_directories(layout.hosts, paths)
             manifest = msgspec.structs.replace(
                 manifest,
+                layout=msgspec.structs.replace(manifest.layout, used_directories=used_directories),
                 in_process=in_process,
                 job_count=job_count and int(job_count),
-                host_directories={
-                    host.name: machine.directory
-                    for host, machine in zip(layout.hosts, machines, strict=False)
-                    if machine.directory
-                },
+                host_directories=paths,
             )
             self._create_run_directory(resources, run_config, manifest)
             del run_config, model  # hundreds of megabytes, which the run reads from disk
@@ -247,7 +251,8 @@ class Launcher:
         daemons.check_directories()
         if not force:
             daemons.check_copies()
-        manifest = renew_epoch(directory, daemons.rejoin_run(directory), hosts_file, force=force)
+        manifest = daemons.include_directories(daemons.rejoin_run(directory))
+        manifest = renew_epoch(directory, manifest, hosts_file, force=force)
         if notice := describe_unmoved_nodes(previous, manifest.layout, hosts_file):
             self.on_warning(f"{self.run_directory}: {notice}")
         return record_host_directories(directory, manifest, daemons.paths)
@@ -267,6 +272,7 @@ class Launcher:
             if problem := daemons.problems.get(host.name):
                 self.on_warning(f"a failover has removed {problem}")
         hosts_file = provisioning.select_recorded_hosts(directory, manifest, daemons.problems)
+        manifest = daemons.include_directories(manifest)
         manifest = renew_epoch(directory, manifest, hosts_file, force=force)
         return record_host_directories(directory, manifest, daemons.paths)
 

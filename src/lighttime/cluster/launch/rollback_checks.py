@@ -6,10 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from msgspec.structs import replace
-
 from lighttime.cluster.errors import RunError
-from lighttime.cluster.launch.run_daemons import RunDaemons
+from lighttime.cluster.launch.run_daemons import RunDaemons, list_former_directories
 from lighttime.cluster.manifest import Manifest
 from lighttime.cluster.placement.commit_extents import (
     CommitExtents,
@@ -48,15 +46,9 @@ def read_holder_extents(
 
 
 def _read_former_directories(
-    manifest: Manifest, hosts: list[HostEntry], key: bytes
+    layout: Layout, entries: list[HostEntry], key: bytes
 ) -> dict[str, CommitExtents]:
-    """Read the directories that the daemons of `hosts` have left, which no daemon serves."""
-    layout = manifest.layout
-    entries = [
-        replace(host, name=f"{host.name} (its earlier directory {path})", directory=path)
-        for host in hosts
-        for path in manifest.former_directories.get(host.name, [])
-    ]
+    """`entries` are of `list_former_directories`."""
 
     def read_directory(host: RemoteHost) -> CommitExtents:
         return host.get_commit_extents(layout.epoch, None, host.entry.directory or "")
@@ -76,15 +68,17 @@ def compare_closed_stores(manifest: Manifest) -> tuple[str, set[str]]:
     """
     layout = manifest.layout
     hosts = layout.list_copy_holders()
-    has_witness = len(hosts) > 1 or bool(manifest.former_directories)
+    paths = manifest.host_directories
+    has_witness = len(hosts) > 1 or bool(list_former_directories(manifest, hosts, paths))
     if not layout.has_voters() or layout.is_forced or not has_witness:
         return "", set()
     key = read_key(Path(manifest.key_file))
     with contextlib.ExitStack() as resources:
-        former_daemons = RunDaemons(resources, manifest, hosts[len(layout.hosts) :], key).daemons
-        hosts = [*layout.hosts, *(daemon.entry for daemon in former_daemons.values())]
+        former_hosts = RunDaemons(resources, manifest, hosts[len(layout.hosts) :], key)
+        hosts = [*layout.hosts, *(daemon.entry for daemon in former_hosts.daemons.values())]
         witnesses = read_holder_extents(hosts, key, layout.run_id, layout.epoch)
-        witnesses |= _read_former_directories(manifest, hosts, key)
+        entries = list_former_directories(manifest, hosts, paths | former_hosts.paths)
+        witnesses |= _read_former_directories(layout, entries, key)
     if names := set(map(layout.get_host_name, layout.node_hosts)) - witnesses.keys():
         raise ConnectionError(f"host {min(names)} did not list its commits")
     reason = describe_lost_commit(layout, witnesses, select_store_histories(layout, witnesses))

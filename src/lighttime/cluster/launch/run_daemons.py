@@ -1,7 +1,7 @@
 """Starts the daemons of an existing run on the directories that have its files."""
 
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
 
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import Manifest, RunError, update_manifest
-from lighttime.cluster.placement.layout import HostEntry
+from lighttime.cluster.placement.layout import HostDirectory, HostEntry, list_host_directories
 from lighttime.cluster.remote.bootstrap import DaemonProblem, connect_daemons
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.plan.errors import InputError
@@ -30,6 +30,40 @@ def _is_stated_directory(path: str, stated: str) -> bool:
     return not parts or PurePosixPath(path).parts[-len(parts) :] == parts
 
 
+def list_used_directories(
+    manifest: Manifest, next_hosts: Sequence[HostEntry] = ()
+) -> list[HostDirectory]:
+    """Return every directory in which a daemon is known to have had the run.
+
+    Those of a host also count for its name in `next_hosts`, which may be the same machine.
+    """
+    holders = manifest.layout.list_copy_holders()
+    used = {*manifest.layout.used_directories, *manifest.pending_directories}
+    used.update(list_host_directories(holders, manifest.host_directories))
+    successors = {host.name: host for host in next_hosts}
+    inherited = {
+        HostDirectory(successor.address, successor.port, item.path)
+        for host in holders
+        if (successor := successors.get(host.name))
+        for item in used
+        if item.is_on_host(host)
+    }
+    return sorted(used | inherited)
+
+
+def list_former_directories(
+    manifest: Manifest, hosts: list[HostEntry], paths: Mapping[str, str]
+) -> list[HostEntry]:
+    """Return an entry for each directory that one of `hosts` has left for its one of `paths`."""
+    used = list_used_directories(manifest)
+    return [
+        replace(host, name=f"{host.name} (its earlier directory {item.path})", directory=item.path)
+        for host in hosts
+        for item in used
+        if item.is_on_host(host) and item.path != paths.get(host.name)
+    ]
+
+
 def record_host_directories(
     directory: Path, manifest: Manifest, paths: Mapping[str, str], copied_epoch: int = -1
 ) -> Manifest:
@@ -37,14 +71,10 @@ def record_host_directories(
     recorded = manifest.host_directories | {name: path for name, path in paths.items() if path}
     if recorded == manifest.host_directories:
         return manifest
-    former = {
-        name: sorted({path, *manifest.former_directories.get(name, [])} - {recorded[name]})
-        for name, path in manifest.host_directories.items()
-        if path != recorded[name]
-    }
+    pending = set(list_used_directories(manifest)).difference(manifest.layout.used_directories)
     changes = {
         "host_directories": recorded,
-        "former_directories": manifest.former_directories | former,
+        "pending_directories": sorted(pending),
         "copied_epoch": max(copied_epoch, manifest.copied_epoch),
     }
     return update_manifest(directory, None, manifest.layout.run_id, **changes)
@@ -147,6 +177,11 @@ class RunDaemons:
         with ThreadPoolExecutor(max(1, len(self.daemons))) as executor:
             list(executor.map(rejoin_daemon, self.daemons.values()))
         return manifest
+
+    def include_directories(self, manifest: Manifest) -> Manifest:
+        """Return `manifest` with the daemons' directories, for the layout of a next epoch."""
+        current = list_host_directories(list(self._hosts.values()), self.paths)
+        return replace(manifest, pending_directories=[*manifest.pending_directories, *current])
 
     def _may_be_replaced(self, host: HostEntry) -> bool:
         old = self._recorded.get(host.name, host)

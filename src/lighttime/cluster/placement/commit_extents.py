@@ -125,6 +125,16 @@ def describe_lost_commit(
     return ""
 
 
+def list_diverged_nodes(extents: CommitExtents, hosts: Iterable[CommitExtents]) -> list[int]:
+    """Return the nodes whose newest replica on `hosts` lacks a confirmed frame of `extents`."""
+    histories = _select_newest_histories(item for host in hosts for item in host.list_replicas())
+    return [
+        node
+        for node, history in sorted(histories.items())
+        if find_missing_frame(history, extents.confirmed_frames.get(node, []))
+    ]
+
+
 def describe_outdated_store(
     layout: Layout,
     witnesses: dict[str, CommitExtents],

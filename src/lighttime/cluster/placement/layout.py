@@ -42,6 +42,17 @@ class HostEntry(msgspec.Struct, frozen=True):
         return self.name.removesuffix(suffix) + suffix
 
 
+class HostDirectory(msgspec.Struct, frozen=True, order=True):
+    """A directory that may have a run's files, and the daemon that may be able to read it."""
+
+    address: str
+    port: int
+    path: str
+
+    def is_on_host(self, host: HostEntry) -> bool:
+        return (self.address, self.port) == (host.address, host.port)
+
+
 class DirectoryIdentity(msgspec.Struct, frozen=True):
     """Identifies a run directory. A rename preserves `id`, and a copy or a rebuild does not."""
 
@@ -80,6 +91,7 @@ class Layout(msgspec.Struct, frozen=True):
     base_epoch_id: str = ""
     lost_hosts: list[HostEntry] = []  # removed by failovers; they rejoin once they answer
     retired_hosts: list[HostEntry] = []  # omitted or replaced by `resume --hosts`; none rejoins
+    used_directories: list[HostDirectory] = []  # see `run_daemons.list_used_directories`
     home_hosts: list[str] = []  # the name of each node's preferred host; empty means `node_hosts`
     commands: tuple[Command, ...] = ()  # that the voters chose in earlier epochs
     start_counts: list[int] = []  # `NodeStatus.start_count` when this epoch was proposed
@@ -168,6 +180,11 @@ def restore_launcher_keys(layout: Layout, entries: list[HostEntry]) -> Layout:
             voter_only=host.voter_only,
         ),
     )
+
+
+def list_host_directories(hosts: list[HostEntry], paths: Mapping[str, str]) -> list[HostDirectory]:
+    """`paths` is by host name."""
+    return [HostDirectory(h.address, h.port, paths[h.name]) for h in hosts if paths.get(h.name)]
 
 
 def list_omitted_hosts(

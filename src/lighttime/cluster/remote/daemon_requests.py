@@ -172,13 +172,13 @@ class RequestServer:
             case messages.CollectEarlierFiles(run_id, current_nodes):
                 self._send_earlier_files(session, run_id, current_nodes)
             case (
-                messages.CollectResults(run_id)
-                | messages.CollectOpenLedgers(run_id)
-                | messages.CollectHeldBundles(run_id)
+                messages.CollectResults()
+                | messages.CollectOpenLedgers()
+                | messages.CollectHeldBundles()
             ):
                 paths: list[Path] = []
                 if session.send_result(lambda: paths.extend(self._export_files(session, request))):
-                    directory = self._get_run(run_id).state.directory
+                    directory = self._get_export_state(request).directory
                     messages.send_files(session.connection, directory, paths)
             case _:
                 session.send_result(partial(self._execute_request, request))
@@ -207,8 +207,7 @@ class RequestServer:
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
             case messages.GetCommitExtents(run_id, min_epoch, nodes, former_path) if former_path:
-                state = HostState(Path(former_path, "runs", run_id), run_id)
-                return read_commit_extents(state, min_epoch, nodes)
+                return read_commit_extents(self._get_state(run_id, former_path), min_epoch, nodes)
             case messages.GetCommitExtents(run_id, min_epoch, nodes):
                 host = self._registry.find_run(run_id)
                 return (
@@ -216,8 +215,8 @@ class RequestServer:
                 )
             case messages.RecordRollback(run_id, reason):
                 self._get_run(run_id).record_rollback(reason)
-            case messages.ListReplicas(run_id):
-                return read_replica_versions(self._get_run(run_id).state)
+            case messages.ListReplicas(run_id, former_path):
+                return read_replica_versions(self._get_state(run_id, former_path))
             case messages.CheckInput(run_id):
                 return self._has_damaged_input(run_id)
             case messages.CollectStacks(run_id):
@@ -263,6 +262,16 @@ class RequestServer:
             raise RunError(f"{self._registry.directory} has no record of run {run_id}")
         return host
 
+    def _get_state(self, run_id: str, former_path: str) -> HostState:
+        """`former_path` is a directory that a daemon has left; "" means the current one."""
+        if former_path:
+            return HostState(Path(former_path, "runs", run_id), run_id)
+        return self._get_run(run_id).state
+
+    def _get_export_state(self, request: messages.ExportRequest) -> HostState:
+        former_path = request.directory if isinstance(request, messages.CollectHeldBundles) else ""
+        return self._get_state(request.run_id, former_path)
+
     def _has_damaged_input(self, run_id: str) -> bool:
         host = self._registry.find_run(run_id)
         if host is None or not host.state.assignment_path.exists():
@@ -275,7 +284,7 @@ class RequestServer:
 
     def _export_files(self, session: _Session, request: messages.ExportRequest) -> list[Path]:
         """Return the files to send. A concurrent export replaces them only with equal ones."""
-        state = self._get_run(request.run_id).state
+        state = self._get_export_state(request)
         session.run_export(state.directory, request)
         with hold_file_lock(state.control_directory / EXPORT_LOCK_NAME):
             check_stores_exist(state)

@@ -111,6 +111,8 @@ class CheckRejoin(RunRequest, frozen=True):
 class ListReplicas(RunRequest, frozen=True):
     """The reply is a list of `inventory.ReplicaVersion`."""
 
+    directory: str = ""  # as in `GetCommitExtents`
+
 
 class GetCommitExtents(RunRequest, frozen=True):
     """The reply is a `commit_extents.CommitExtents`."""
@@ -205,6 +207,7 @@ class CollectHeldBundles(RunRequest, frozen=True):
     nodes: list[int]
     has_ended: bool  # False if the run has failed, and its stores may change again
     reads_mirrors: bool
+    directory: str = ""  # as in `GetCommitExtents`
 
 
 class AssignCollector(RunRequest, frozen=True):

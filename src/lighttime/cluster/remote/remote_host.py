@@ -179,8 +179,8 @@ class RemoteHost(DaemonClient):
     def record_rollback(self, reason: str) -> None:
         self.send_request(messages.RecordRollback(self._run_id, reason))
 
-    def list_replicas(self) -> list[ReplicaVersion]:
-        reply = self.send_request(messages.ListReplicas(self._run_id))
+    def list_replicas(self, directory: str = "") -> list[ReplicaVersion]:
+        reply = self.send_request(messages.ListReplicas(self._run_id, directory))
         return msgspec.msgpack.decode(reply, type=list[ReplicaVersion])
 
     def collect_stacks(self) -> str:
@@ -248,11 +248,17 @@ class RemoteHost(DaemonClient):
         self.download_files(directory, ("ledger",))
 
     def collect_held_bundles(
-        self, directory: Path, nodes: list[int], *, has_ended: bool, reads_mirrors: bool
+        self,
+        directory: Path,
+        nodes: list[int],
+        *,
+        has_ended: bool,
+        reads_mirrors: bool,
+        former_path: str = "",
     ) -> None:
         """Replace the files of `nodes` in `directory`/held, as far as their stores are readable."""
         self.send_request(
-            messages.CollectHeldBundles(self._run_id, nodes, has_ended, reads_mirrors)
+            messages.CollectHeldBundles(self._run_id, nodes, has_ended, reads_mirrors, former_path)
         )
         self.download_files(directory, ("held",))
 
