@@ -1,7 +1,7 @@
 # Detours among full relays
 
 **Result.** The detours were a symptom. Ground stations limited their downlinks far below what their stores allow, so all orbiters filled; [three changes](#the-stations-were-the-cause)
-raise that throughput. Both rules that wait for a full relay are rejected. [The first](experiments/wait_for_full_relay.patch), described next,
+raise that throughput, but [two of five new seeds](#new-seeds) still miss the target. Both rules that wait for a full relay are rejected. [The first](experiments/wait_for_full_relay.patch), described next,
 [lost up to 27%](bugs/waiting-skips-detour-passes.md) on 12 of 246 small plans, and only its cheaper selection of products is kept.
 
 **Problem.** Six hours of a 1,000-node `mars-relay` (seed 504) take about 38 s. With twice the load or half the stores, they were unfinished after 170 s;
@@ -131,3 +131,19 @@ Delivered bytes against 25340c81, by plan:
 | One to three orbiters that overload a small station, with expedited flows | 396 | 65: 12 lose over a point, up to 15.5, and 23 gain, up to 36; mean +0.4. Two lose their last bytes, and four gain them. |
 
 Those plans are chaotic. With change 1 alone, the eight worst of 300 other such stations were replayed with eight loss seeds each. Their means changed by -3.5 to +5.0 points, while one plan's seeds differ by up to 62.
+With all changes, six of the worst changed by -6.1, -2.5, -0.9, -1.8, +0.4, -2.0 points in the mean of 48 loss seeds each.
+
+### New seeds
+
+`benchmarks/overload_ratio.py` at 16908c28, profile-guided, one run each on an idle machine with 32 cores. Every finished run delivered all bytes. No earlier commit was timed on these seeds.
+
+| Seed | Unloaded, s | Twice the load | Half the stores |
+|---|---|---|---|
+| 601 | 35.4 | 278.5 (7.9 times) | 67.9 (1.9) |
+| 602 | 27.3 | 34.0 (1.25) | 29.1 (1.07) |
+| 603 | 32.4 | 39.8 (1.23) | 31.6 (0.98) |
+| 604 | 26.9 | 33.6 (1.25) | 28.0 (1.04) |
+| 605 | 32.3 | Stopped after about 250 s | Not run |
+
+**The target of 2.5 times is missed** on seeds 601 and 605 with twice the load. They were not profiled, so what binds there is unknown. Those runs kept few cores busy:
+seed 605 used 6 of 32 on average, against 12 for seeds 603 and 604, which suggests a few slow nodes. On the development seeds, the stations' stores bind, and bundles still detour until the backlog has drained.
