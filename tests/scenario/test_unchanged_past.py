@@ -105,3 +105,28 @@ def test_change_at_the_time_of_two_updates_keeps_the_segment_in_progress(tmp_pat
     for name in "moon.csv", "plan.csv":
         text += f'[[plan_updates]]\nat = 1100\nplanned_contacts = "{name}"\n'
     assert list_failed_checks(tmp_path, text) == []
+
+
+@pytest.mark.parametrize(
+    "time",
+    [
+        590,
+        pytest.param(
+            600,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bugs/open-cancellation-at-rate-step.md",
+            ),
+        ),
+    ],
+)
+def test_cancellation_at_a_rate_step_keeps_the_segment_in_progress(tmp_path, time):
+    (tmp_path / "plan.csv").write_text(
+        "source,destination,start,end,rate,delay\n"
+        "a,b,0,600,100 kbit/s,1\na,b,600,1200,10 kbit/s,1\nb,a,0,1200,100 kbit/s,1\n"
+    )
+    text = 'files = { planned_contacts = "plan.csv" }\n'
+    text += 'flows = [{ source = "a", destination = "b", size = "1 MB", interval = 60 }]\n'
+    text += f'changes = [{{ at = {time}, cancel = [{{ link = "a<->b" }}] }}]\n'
+    assert list_failed_checks(tmp_path, text) == []

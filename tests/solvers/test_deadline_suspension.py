@@ -43,15 +43,8 @@ def replay_flows(contacts, flows):
     return audit_ledgers(run_config, run_in_process(run_config)).flows
 
 
-@pytest.mark.parametrize(
-    ("flow_count", "submission_count", "sender"),
-    [
-        (200, 1, "sender"),
-        (800, 6, "sender"),
-        pytest.param(800, 6, "orbiter", marks=mark_open_bug("long-samples-hide-endangered-flow")),
-    ],
-)
-def test_deadline_expires_no_product_beside_unrelated_flows(flow_count, submission_count, sender):
+def make_unrelated_traffic(flow_count, submission_count, sender):
+    """Return the contacts and flows of an orbiter, and `flow_count` flows from `sender`."""
     days = range(0, 20 * DAY, DAY)
     contacts = make_passes([day + start for day in days for start in (10_000, 30_000)], 3600, 200)
     contacts += make_passes([day + 60_000 for day in days], 14_400, 200)
@@ -62,6 +55,26 @@ def test_deadline_expires_no_product_beside_unrelated_flows(flow_count, submissi
     ]
     options = {"count": submission_count, "size": 10**7 // submission_count**2, "lifetime": 1000}
     flows += [make_flow(sender, "receiver", interval=1000, **options) for _ in range(flow_count)]
+    return contacts, flows
+
+
+@pytest.mark.parametrize(
+    ("flow_count", "submission_count", "sender"),
+    [
+        (200, 1, "sender"),
+        (800, 6, "sender"),
+        pytest.param(800, 6, "orbiter", marks=mark_open_bug("long-samples-hide-endangered-flow")),
+    ],
+)
+def test_deadline_expires_no_product_beside_unrelated_flows(flow_count, submission_count, sender):
+    contacts, flows = make_unrelated_traffic(flow_count, submission_count, sender)
+    assert replay_flows(contacts, flows)[1].bundles.delivered == 20
+
+
+@mark_open_bug("long-samples-hide-endangered-flow")
+def test_deadline_expires_no_product_beside_a_disconnected_deadline():
+    contacts, flows = make_unrelated_traffic(800, 6, "sender")
+    flows.append(make_flow("sender", "receiver", count=1, size=1000, deadline=500, lifetime=1000))
     assert replay_flows(contacts, flows)[1].bundles.delivered == 20
 
 
