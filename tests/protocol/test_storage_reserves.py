@@ -52,9 +52,15 @@ def test_one_large_bundle_keeps_at_most_a_quarter_of_the_store():
     assert budget.count_submittable(False, CHARGE, CHARGE) == 750
 
 
-@pytest.mark.parametrize(("reserve_count", "is_kept"), [(100, True), (200, False)])
-def test_open_blocks_leave_an_expedited_reserve_of_up_to_an_eighth(reserve_count, is_kept):
+@pytest.mark.parametrize(
+    ("reserve_count", "is_prompt", "is_kept"),
+    [(100, True, True), (200, True, False), (100, False, False)],
+)
+def test_open_blocks_leave_an_expedited_reserve_of_up_to_an_eighth(
+    reserve_count, is_prompt, is_kept
+):
     budget = make_budget()
+    budget.record_arrival(CHARGE, is_prompt)
     budget.expedited_reserve = reserve_count * CHARGE
     while budget.can_reserve(BULK, CHARGE):
         budget.add_reservation(CHARGE)

@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Final
-
-from lighttime.plan.constants import EXPEDITED, NEVER
+from lighttime.plan.constants import EXPEDITED, MAX_SHORT_DELAY, NEVER
 from lighttime.protocol.aggregation import Aggregator
 from lighttime.protocol.bp.block import SignalBundle
 from lighttime.protocol.custody.advertiser import Advertiser
@@ -15,7 +13,6 @@ from lighttime.protocol.custody.signal_relay import SignalExport, SignalRouted
 from lighttime.protocol.custody.signaling import SignalAggregator, SignalDue
 from lighttime.protocol.custody.storage_status import (
     EMPTY_STATUS,
-    STATUS_RESERVED,
     STATUS_SCARCE,
     StorageStatus,
     decode_status,
@@ -47,11 +44,6 @@ from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.services import NodeServices
 
-# A signal is due at once for 1/n of the sender's store. After STATUS_RESERVED, the bytes that it
-# frees admit a multiple of them from the sender's long links (journal/full-relays.md).
-_SIGNAL_DIVISOR: Final = 8
-_EARLY_SIGNAL_DIVISOR: Final = 64
-
 
 class Neighbor:
     """Connects the queues, transfers, signals and storage credit of `peer` to its LTP span."""
@@ -70,7 +62,6 @@ class Neighbor:
         self._context = services.context
         self._status_time = -1  # creation time of the latest signal
         self._was_status_empty = True
-        self._signal_divisor = _SIGNAL_DIVISOR
         self.span = span = Span(self._context, peer, radios, inbound_links)
         self.signals = SignalAggregator(span, services.signal_relay)
         self._advertiser = Advertiser(
@@ -109,6 +100,8 @@ class Neighbor:
         if isinstance(event, ImportOpened):
             self._add_reserved_size(event.reservation.session, event.reservation.size)
             self._context.payloads.open_import(self.peer, event.reservation.session)
+            if (delay := self.span.round_trip.inbound.get_delay()) > MAX_SHORT_DELAY:
+                event.reservation.due_time = self._context.now + delay
             budget = self._services.custodian.budget
             if budget.get_free_size() < budget.capacity // 2:  # intact blocks could be refused
                 self.span.imports.abandon_repetitions()
@@ -229,6 +222,9 @@ class Neighbor:
             event.indexes,
             reservation.size > 0,
         )
+        if reservation.due_time:
+            is_prompt = self._context.now <= reservation.due_time
+            self._services.custodian.budget.record_arrival(reception.charge, is_prompt)
         self._reduce_reservation(reservation, min(reservation.size, reception.charge))
         expiry = reception.process_bundles()
         self.signals.schedule_signal(reception.charge, expiry, self._get_signal_limit())
@@ -242,13 +238,6 @@ class Neighbor:
         stall = self._eviction.sent = self._eviction.current
         has_overflowed = bool(flags & STATUS_SCARCE) and not self._advertiser.is_passing_through()
         credit = self._advertiser.build_credit(stall is not None or has_overflowed)
-        budget = self._services.custodian.budget
-        if (
-            credit is not None
-            and budget.used > budget.scarcity_level
-            and budget.is_mostly_reserved()
-        ):
-            flags |= STATUS_RESERVED
         requests = self.back_pressure.build_requests(self._services.division)
         outages = self._services.forwarder.outages.take_unsent(self.peer)
         if credit is None and not (requests or flags or outages):
@@ -259,14 +248,11 @@ class Neighbor:
         # The sender must free its copies, or learn that this node is filling up.
         budget = self._services.custodian.budget
         return min(
-            self.back_pressure.credit.capacity // self._signal_divisor,
-            (budget.shared_limit - budget.used) // 4,
+            self.back_pressure.credit.capacity // 8, (budget.shared_limit - budget.used) // 4
         )
 
     def _apply_status(self, status: StorageStatus, has_accepted: bool, has_refused: bool) -> None:
         services = self._services
-        is_reserved = status.flags & STATUS_RESERVED
-        self._signal_divisor = _EARLY_SIGNAL_DIVISOR if is_reserved else _SIGNAL_DIVISOR
         for outage in status.outages:
             services.forwarder.handle_outage(outage)
         services.division.set_requests(self.peer, status.requests)

@@ -79,6 +79,8 @@ class StorageBudget:
         self.full_peers: set[int] = set()  # neighbors that have lent their headroom
         self.used = 0  # includes `reserved_size`
         self.reserved_size = 0  # for open blocks
+        # The recent bytes from long links that awaited no repair, less those that did.
+        self._prompt_balance = 0
         self.peak = 0
         self._source = ClassAccount()
         self._local = ClassAccount()
@@ -140,11 +142,18 @@ class StorageBudget:
         """Return whether open blocks outweigh the stored bundles, and leave `expedited_reserve`.
 
         Senders then need no credit to leave it. A large reserve could exclude all bulk deliveries.
+        If most bytes await a repair, the store passes little more without credit than with it.
         """
+        max_reserve = self.capacity // MAX_PLANNED_DIVISOR if self._prompt_balance > 0 else 0
         return (
             self.get_stored_size() < min(self.reserved_size, self.scarcity_level)
-            and self.expedited_reserve <= self.capacity // MAX_PLANNED_DIVISOR
+            and self.expedited_reserve <= max_reserve
         )
+
+    def record_arrival(self, size: int, is_prompt: bool) -> None:
+        """Count `size` bytes from a long link, which `is_prompt` if they awaited no repair."""
+        balance = self._prompt_balance + (size if is_prompt else -size)
+        self._prompt_balance = max(-self.capacity, min(self.capacity, balance))
 
     def set_floors(self, floors: dict[int, int], source_share: int = 0) -> None:
         """Also raise the source's floor to the part of `source_share` that it may use already.

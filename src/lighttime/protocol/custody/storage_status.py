@@ -8,7 +8,6 @@ from mypy_extensions import mypyc_attr
 from lighttime.protocol.routing.outages import Outage
 
 STATUS_SCARCE: Final = 2  # the source has refused bundles
-STATUS_RESERVED: Final = 4  # open blocks fill the source's store, so it asks for early signals
 
 # Negated priority, creation time, stream and sequence number. The lowest takes precedence.
 Precedence = tuple[int, ...]

@@ -71,6 +71,7 @@ class Reservation:
     def __init__(self, session: int, size: int) -> None:
         self.session = session
         self.size = size
+        self.due_time = 0  # on a long link: later bundles have awaited a repair
 
 
 class ImportEvent(Event):
