@@ -107,20 +107,7 @@ def test_change_at_the_time_of_two_updates_keeps_the_segment_in_progress(tmp_pat
     assert list_failed_checks(tmp_path, text) == []
 
 
-@pytest.mark.parametrize(
-    "time",
-    [
-        590,
-        pytest.param(
-            600,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bugs/open-cancellation-at-rate-step.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("time", [590, 599.95, 600])
 def test_cancellation_at_a_rate_step_keeps_the_segment_in_progress(tmp_path, time):
     (tmp_path / "plan.csv").write_text(
         "source,destination,start,end,rate,delay\n"

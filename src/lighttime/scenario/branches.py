@@ -175,6 +175,16 @@ def _add_links(scenario: Scenario, contacts: Sequence[NewContact]) -> Scenario:
     return change_schedule(scenario, move_scenario)
 
 
+def _measure_airtime(table: ContactTable, row: int, time: int, size: int) -> int:
+    """Return the airtime of `size` bytes from `time` in `row`, at the least rate that they span."""
+    airtime = compute_airtime(size, table.rate.item(row))
+    for later in range(row + 1, table.offsets.item(table.link.item(row) + 1)):
+        if not table.end[later - 1] == table.start[later] < time + airtime:
+            break
+        airtime = max(airtime, compute_airtime(size, table.rate.item(later)))
+    return airtime
+
+
 def _compute_link_times(scenario: Scenario, time: int) -> IntArray:
     """Return `Branch.link_times`, for the least rate that each link can have at `time`."""
     link_times = np.full(len(scenario.plan.link_source), time)
@@ -188,7 +198,7 @@ def _compute_link_times(scenario: Scenario, time: int) -> IntArray:
     size = scenario.settings.ltp.segment_size + MAX_HEADER_SIZE
     for table in tables:
         for row in np.flatnonzero((table.start < time) & (time <= table.end)).tolist():
-            airtime = -(-compute_airtime(size, table.rate.item(row)) // MILLISECOND) * MILLISECOND
+            airtime = -(-_measure_airtime(table, row, time, size) // MILLISECOND) * MILLISECOND
             link_times[table.link[row]] = max(link_times[table.link[row]], time + airtime)
     return link_times
 
