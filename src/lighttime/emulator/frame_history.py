@@ -16,6 +16,7 @@ from lighttime.emulator.frame import Frame
 from lighttime.emulator.payloads import Payloads
 from lighttime.emulator.sync.frame_codec import FRAME_FORMAT, FrameReader, write_frame
 from lighttime.protocol.custody.journal import Journal
+from lighttime.protocol.custody.transfer_records import delete_all_transfers
 from lighttime.protocol.ltp.messages import CHECKPOINT_END_OF_BLOCK
 from lighttime.protocol.range_vectors import NO_RANGES, covers_prefix, unite_ranges
 from lighttime.store.errors import StoreError
@@ -178,6 +179,8 @@ class FrameHistory:
                     self._remove_frame(frames, name)
 
     def discard_frames(self) -> None:
+        """Also delete the stored transfers, which a restart must not continue without frames."""
+        delete_all_transfers(self._journal)
         for frames in self._sent.values():
             for name in list(frames):
                 self._remove_frame(frames, name)

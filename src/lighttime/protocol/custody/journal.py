@@ -60,6 +60,14 @@ class Journal:
         """
         self._uncommitted_lazy_values[name] = numbers
 
+    def delete_lazy_values(self, prefix: str) -> None:
+        """Delete all lazy values whose names have `prefix`, as of the next store commit."""
+        for pending_values in (self._uncommitted_lazy_values, self._committed_lazy_values):
+            for name in [name for name in pending_values if name.startswith(prefix)]:
+                del pending_values[name]
+        for name in [name for name in self.values if name.startswith(prefix)]:
+            self.set_committed_value(name, ())
+
     def get_counter(self, name: str) -> int:
         return self.values.get(name, (0,))[0]
 

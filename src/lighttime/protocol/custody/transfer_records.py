@@ -47,6 +47,10 @@ def delete_transfer(journal: Journal, session: int) -> None:
     journal.set_lazy_value(f"{_PREFIX}{session}", ())
 
 
+def delete_all_transfers(journal: Journal) -> None:
+    journal.delete_lazy_values(_PREFIX)
+
+
 def read_transfers(values: Values) -> list[TransferRecord]:
     """Return the stored transfers, in the order of their sessions."""
     records = [_decode_record(words) for name, words in values.items() if name.startswith(_PREFIX)]
