@@ -75,7 +75,8 @@ Continued transfers [assumed that their frames had left](bugs/unsent-frames-at-a
 | Resend the blocks after the time up to which frames have left the process (9560dc68) | Missed the coordinator and the sockets. Deleted. |
 | Continue only the transfers whose frames the receiver has confirmed | Not built. After the loss of the receiver's host, the sender would resend `failover_timeout` of traffic that the repeats supply anyway. |
 | Send all stored frames after the cursor, and let the receiver drop duplicates | Not built. Each restart would read and move a light time of payloads. |
-| **Send the stored frames that the receiver's inventory lacks** | No airtime, and no wait for a dead peer. A paced receiver keeps one key per queued frame. |
+| **Send the stored frames that the receiver's inventory lacks** | No airtime. A paced receiver keeps one key per queued frame. |
+| The same, without waiting for the inventory | [New frames overtook the missing ones](bugs/missing-frames-overtaken.md). The sender now waits up to 1 s, and then sends all. |
 
 ## History checks
 

@@ -6,6 +6,7 @@ import pytest
 
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.in_process import Simulation
+from lighttime.emulator.sync import frame_repeats
 from lighttime.emulator.sync.frame_repeats import FrameRepeater
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, SECOND
@@ -22,7 +23,7 @@ from tests.emulator.test_frame_history import (
     kill_node,
     start_simulation,
 )
-from tests.emulator.test_synchronizer import start_line
+from tests.emulator.test_synchronizer import create_paced_loop, start_line
 from tests.support.scenarios import make_bidirectional_contacts, make_flow, make_run_config
 from verification.fault_simulation import read_rows
 
@@ -65,6 +66,19 @@ def test_blocks_that_never_left_are_delivered_within_the_pass(max_word_count):
         simulation.nodes[SENDER].frame_history.max_word_count = max_word_count
     withhold_frames(simulation, 0, 300)
     kill_node(simulation, SENDER)
+    assert count_delivered(simulation) == 10
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_blocks_whose_frames_a_full_disk_has_discarded_are_resent(is_committed):
+    simulation = start_idle_pass()
+    simulation.run_until(160 * SECOND)
+    if is_committed:
+        commit_nodes(simulation, 160)
+    simulation.nodes[SENDER].frame_history.discard_frames()
+    commit_nodes(simulation, 330)
+    for node in (RECEIVER, SENDER):
+        kill_node(simulation, node)
     assert count_delivered(simulation) == 10
 
 
@@ -166,3 +180,42 @@ def test_restarted_process_sends_only_the_frames_that_the_inventory_lacks():
         assert count_exchanged_frames() == 1
         assert receiver.node.get_next_time() == 25 * SECOND
         assert count_exchanged_frames() == 0
+
+
+@pytest.mark.parametrize("has_answer", [False, True])
+def test_restarted_sender_runs_no_event_before_its_missing_frames(monkeypatch, has_answer):
+    timeout = 1000 if has_answer else 0
+    monkeypatch.setattr(frame_repeats, "_INVENTORY_TIMEOUT_SECONDS", timeout, raising=False)
+    with start_line(speed=1.0) as host:
+        sender, receiver = host.syncs[SENDER], host.syncs[RECEIVER]
+        for sync in (sender, receiver):
+            sync.node.start_frame_history(0)
+            sync.node.run_event(0)
+        frame = Frame(SECOND // 2, 0, 0, 0, 0, 0, 1, Batch(1, BULK, 0, create_range(0, 1), None))
+        sender.node.frame_history.record_emission(RECEIVER, frame, None)
+        sender.is_recovered = True
+        loop, repeater = create_paced_loop(host), FrameRepeater(receiver)
+
+        def run_events():
+            sender.loop.poll(0), sender.loop.poll(0)
+            loop._read_times()
+            loop._pacer.wall_time = sender.clock.safe_time = 100 * SECOND
+            return loop._run_events()
+
+        def publish_output():
+            loop._publish_output()
+            sender.node.committer.write_commit(sender.node.now, True)
+            loop._handle_durability()
+            receiver.loop.poll(0), receiver.loop.poll(0)
+
+        assert not run_events()
+        publish_output()
+        if has_answer:
+            repeater.handle_records()
+            repeater.exchange_inventories()
+            for message in repeater.take_messages():
+                receiver.send_unnumbered_message(message)
+        assert not run_events()
+        publish_output()
+        assert receiver.node.get_next_time() == frame.time
+        assert run_events()

@@ -181,12 +181,15 @@ class NodeLoop:
         if inbox.awaits_repeats and self._pacer.origin:
             self._repeater.request_frames(self._pacer.admission_time)
         self._repeater.exchange_inventories()
+        self._repeater.expire_inventories()
+
+    def _is_exchanging_frames(self) -> bool:
+        return self._sync.inbox.awaits_repeats or self._repeater.is_blocking_events()
 
     def _get_input_time(self) -> int:
-        """Return the plan time before which the node has all its frames."""
-        sync = self._sync
-        safe_time = sync.clock.safe_time
-        return min(safe_time, self.node.now) if sync.inbox.awaits_repeats else safe_time
+        """Return the plan time before which the node has all its frames, and may emit others."""
+        safe_time = self._sync.clock.safe_time
+        return min(safe_time, self.node.now) if self._is_exchanging_frames() else safe_time
 
     def _can_repeat_frames(self) -> bool:
         is_blocked = self._sync.is_blocked() or self._held_size > MAX_HELD_BYTES
@@ -305,7 +308,7 @@ class NodeLoop:
         timeout = pacer.get_timeout(event_time if can_run and not sync.is_blocked() else NEVER)
         if pacer.is_paused and self._status.row[STATUS_PLAN_TIME] < pacer.wall_time:
             timeout = min(timeout, STATUS_PERIOD_SECONDS)
-        if sync.inbox.awaits_repeats:
+        if self._is_exchanging_frames():
             timeout = min(timeout, STATUS_PERIOD_SECONDS)
         if self._uncommitted_callbacks or self._can_repeat_frames():
             timeout = 0.0

@@ -5,7 +5,8 @@ its start until each has answered with the frames and a completion. In normal op
 acknowledges its durable cursors, so that the senders can delete their `FrameHistory`.
 
 The node's own frames may have died with its process or its host. It asks their receivers for an
-inventory, without waiting for it, and sends the stored frames that they lack.
+inventory, and sends the stored frames that they lack, or all to one that does not answer in time.
+It runs no event meanwhile, because a new frame would move the receiver's cursor past those.
 """
 
 import secrets
@@ -35,6 +36,7 @@ from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, Synchronizer
 _ACKNOWLEDGEMENT_PERIOD_SECONDS: Final = 2.0
 # A request or its answer is lost if the neighbor or a coordinator restarts.
 _RETRY_PERIOD_SECONDS: Final = 0.5
+_INVENTORY_TIMEOUT_SECONDS: Final = 1.0  # from the end of the node's own wait for repeats
 _MAX_MESSAGE_FRAME_COUNT: Final = 256
 
 
@@ -81,6 +83,9 @@ class FrameRepeater:
         # The receivers whose inventory this node awaits, and the frames that the others lack.
         self._unconfirmed_peers = set(self._history.list_peers() if sync.is_recovered else ())
         self._missing_frames: dict[int, deque[SentFrame]] = {}
+        # Those of `_unconfirmed_peers` that have not requested their frames themselves.
+        self._blocking_peers = set(self._unconfirmed_peers)
+        self._inventory_deadline: float | None = None
         self._inventory_request_time = 0.0
         self._inventory_retry_period = _RETRY_PERIOD_SECONDS
         self._inventory_nonces: dict[int, int] = {}  # of the unanswered requests, by peer
@@ -98,6 +103,10 @@ class FrameRepeater:
     def has_output(self) -> bool:
         return bool(self._messages or self._answers or self._missing_frames)
 
+    def is_blocking_events(self) -> bool:
+        """Return whether a new frame could overtake a stored one that its receiver lacks."""
+        return bool(self._blocking_peers or self._missing_frames)
+
     def handle_records(self) -> None:
         inbox = self._sync.inbox
         messages, inbox.control_messages = inbox.control_messages, []
@@ -107,6 +116,7 @@ class FrameRepeater:
             if isinstance(record, Acknowledgement):
                 self._history.discard_processed(peer, record.cursors, is_open)
             elif isinstance(record, Request):
+                self._blocking_peers.discard(peer)  # it runs no event before the completion
                 if peer not in self._answers or self._answers[peer][0] != record.nonce:
                     repeats = self._history.list_repeats(peer, record.cursors, is_open)
                     self._answers[peer] = record.nonce, deque(repeats)
@@ -114,10 +124,7 @@ class FrameRepeater:
                 self._inventory_nonces[peer] = record.nonce
             elif isinstance(record, Inventory):
                 if record.nonce == self._nonce and peer in self._unconfirmed_peers:
-                    self._unconfirmed_peers.remove(peer)
-                    keys = record.queued_keys
-                    if frames := self._history.list_missing_frames(peer, record.cursors, keys):
-                        self._missing_frames[peer] = deque(frames)
+                    self._confirm_peer(peer, record.cursors, record.queued_keys)
             elif record.nonce == self._nonce and self._awaited_peers:
                 self._awaited_peers.discard(peer)
                 inbox.awaits_repeats = bool(self._awaited_peers)
@@ -146,6 +153,16 @@ class FrameRepeater:
             links, history = self._inbound_links[peer], self._history
             keys = history.list_queued_keys(links)
             self._add_record(peer, Inventory(nonce, history.get_cursors(links), keys))
+
+    def expire_inventories(self) -> None:
+        """Treat each inventory that is overdue as an empty one. Its receiver drops duplicates."""
+        if not self._blocking_peers or self._sync.inbox.awaits_repeats:
+            return
+        if self._inventory_deadline is None:
+            self._inventory_deadline = monotonic() + _INVENTORY_TIMEOUT_SECONDS
+        elif monotonic() >= self._inventory_deadline:
+            for peer in list(self._blocking_peers):
+                self._confirm_peer(peer, {}, [])
 
     def run_periodic_tasks(self) -> None:
         """Acknowledge the durable cursors, and store no frames while the disk is nearly full."""
@@ -185,6 +202,12 @@ class FrameRepeater:
                 del self._missing_frames[peer]
         messages, self._messages = self._messages, []
         return messages
+
+    def _confirm_peer(self, peer: int, cursors: Cursors, queued_keys: list[FrameKey]) -> None:
+        self._unconfirmed_peers.remove(peer)
+        self._blocking_peers.discard(peer)
+        if frames := self._history.list_missing_frames(peer, cursors, queued_keys):
+            self._missing_frames[peer] = deque(frames)
 
     def _add_repeats(self, peer: int, frames: deque[SentFrame], kind: int) -> int:
         """Move the first of `frames` to a message, and return its payload size."""
