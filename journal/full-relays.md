@@ -3,6 +3,7 @@
 **Result.** The detours were a symptom. Ground stations limited their downlinks far below what their stores allow, so all orbiters filled; [three changes](#the-stations-were-the-cause)
 raise that throughput, but [two of five new seeds](#new-seeds) still miss the target. Both rules that wait for a full relay are rejected. [The first](experiments/wait_for_full_relay.patch), described next,
 [lost up to 27%](bugs/waiting-skips-detour-passes.md) on 12 of 246 small plans, and only its cheaper selection of products is kept.
+An independent test then [narrowed the first change, and removed the third](#after-an-independent-test).
 
 **Problem.** Six hours of a 1,000-node `mars-relay` (seed 504) take about 38 s. With twice the load or half the stores, they were unfinished after 170 s;
 0.3.0 took 108 s with twice the load. The [congested suite](congested-plans.md) had not shown it, and 200 nodes show it only with both changes together.
@@ -101,7 +102,7 @@ In process, millions of events, which are exact. Seed 504 has 2.18 unloaded. Eve
 | 1 | 3.86 | 6.98 | 7.55 |
 | 1 and 2 | | 6.31 | 5.94 |
 | 1 and 3 | | 6.13 | 8.35 |
-| All (chosen) | | 5.80 | |
+| All | | 5.80 | |
 
 Credit requests also became native objects, which changes no digest. They had been 10% of the busiest nodes' time; the gain was not timed on an idle machine.
 
@@ -147,3 +148,34 @@ With all changes, six of the worst changed by -6.1, -2.5, -0.9, -1.8, +0.4, -2.0
 
 **The target of 2.5 times is missed** on seeds 601 and 605 with twice the load. They were not profiled, so what binds there is unknown. Those runs kept few cores busy:
 seed 605 used 6 of 32 on average, against 12 for seeds 603 and 604, which suggests a few slow nodes. On the development seeds, the stations' stores bind, and bundles still detour until the backlog has drained.
+
+### After an independent test
+
+The figures above include all three changes in their first form. An independent test with 550 plans of its own found that
+[changes 1 and 3 lost data](bugs/station-rules-lose-data.md) on every seed of some plans. We had seen such losses, and taken them for noise.
+
+Delivered MB and expedited bundles on its worst plans, in the mean of three run seeds (two for one cell):
+
+| Variant of change 1 | `starve17` | `ground28` | `sink45` | `station40` |
+|---|---|---|---|---|
+| 25340c81 | 288; 175 | 204; 249 | 332; 454 | 962; 198 |
+| As merged | 206; 80 | 163; 248 | 278; 455 | 655; 197 |
+| The reserve lasts four delays and a minute, not two delays | 188; 36 | 162; 246 | 266; 455 | 742; 197 |
+| The reserve lasts 20 delays and an hour | 184; 181 | 155; 202 | 270; 454 | 635; 197 |
+| Credit while any refusal is recent | 261; 150 | 201; 249 | 286; 454 | 835; 197 |
+| Credit only for the refused peer | 209; 70 | 128; 199 | 282; 454 | 800; 196 |
+| No credit only while most bytes await no repair, and without change 3 (chosen) | 288; 175 | 204; 249 | 334; 454 | 960; 198 |
+
+Without credit, a station passes its store divided by the share of bytes that await a repair, per round trip. In those plans that share is high, so little was
+gained, and the refusals cost airtime on both links.
+
+| 280 station plans against 25340c81 | Mean | Gain over 3% | Lose over 3% | Worst |
+|---|---|---|---|---|
+| As merged | +2.5% | 82 | 45 | -32% |
+| Chosen | +1.4% | 35 | 18 | -15% and -13%, on nine seeds each |
+
+Most plans have one seed; the worst were repeated. Those two have return links of 240 bit/s. **The chosen rule thus still loses some plans.** It stays because the old
+behavior lost 40% to 60% on others. A further condition on the return link's rate was not tried, since we had no bound from which to derive its threshold.
+
+Seed 504 with the chosen rule, without a profile, one run each at a load average of about 35: 31.2 s unloaded, 84.6 s with twice the load (2.7 times),
+and 45.8 s with half the stores (1.5 times). All bytes were delivered. The five new seeds were not repeated.
