@@ -217,3 +217,55 @@ def test_expedited_refusal_does_not_limit_a_station_to_one_store_per_round_trip(
     summary = audit_ledgers(run_config, run_in_process(run_config))
     assert not summary.violations
     assert summary.bytes.delivered > 130_000_000
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_station_whose_blocks_all_need_repair_keeps_credit(seed):
+    """The worst expedited latency is 370 to 450 s. Without credit, it was 1,300 to 1,700 s."""
+    end = 2500
+    contacts = make_bidirectional_contacts("station", "center", 0, end, 8e7, 0.05)
+    flows = [
+        make_flow(
+            "o0", "center", size=108_000, start=300, interval=55, count=30, priority=EXPEDITED
+        )
+    ]
+    for orbiter in (f"o{index}" for index in range(9)):
+        contacts.append((orbiter, "station", 0, end, 256_000, 15, 0.05))
+        contacts.append(("station", orbiter, 0, end, 240, 15, 0.05))
+        flows.append(
+            make_flow(orbiter, "center", size=80_000, interval=5, count=100, priority=BULK)
+        )
+    run_config = make_run_config(
+        contacts, flows, storage={"station": 1_117_000}, end=end, payload_mode="virtual", seed=seed
+    )
+    summary = audit_ledgers(run_config, run_in_process(run_config))
+    assert not summary.violations
+    assert summary.latency["expedited"].count == 30
+    assert summary.latency["expedited"].max < 900
+
+
+def measure_delivery_with_thin_return(seed):
+    end = 10_800
+    contacts, flows = [], []
+    for index, size in enumerate([1_000_000, 500_000, 2_300_000, 1_900_000]):
+        orbiter = f"o{index}"
+        contacts.append((orbiter, "station", 0, end, 256_000, 300, 0.001))
+        contacts.append(("station", orbiter, 0, end, 240, 300, 0.001))
+        bulk = {"size": size, "interval": size / 32_000, "count": 24_000 * end // size}
+        expedited = {"size": 540_000, "start": 600 + 200 * index, "interval": 580, "count": 12}
+        flows.append(make_flow(orbiter, "station", priority=BULK, **bulk))
+        flows.append(make_flow(orbiter, "station", priority=EXPEDITED, lifetime=3600, **expedited))
+    run_config = make_run_config(
+        contacts, flows, storage={"station": 23_000_000}, end=end, payload_mode="virtual", seed=seed
+    )
+    return audit_ledgers(run_config, run_in_process(run_config)).bytes.delivered
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/open-station-loses-with-thin-return.md",
+)
+def test_station_with_thin_return_links_receives_as_much_as_with_credit():
+    """0.6.0, where any expedited reserve puts credit in force, delivers 983 MB in all."""
+    assert sum(map(measure_delivery_with_thin_return, range(3))) > 880_000_000
