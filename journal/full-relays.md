@@ -146,7 +146,7 @@ With all changes, six of the worst changed by -6.1, -2.5, -0.9, -1.8, +0.4, -2.0
 | 604 | 26.9 | 33.6 (1.25) | 28.0 (1.04) |
 | 605 | 32.3 | Stopped after about 250 s | Not run |
 
-**The target of 2.5 times is missed** on seeds 601 and 605 with twice the load. They were not profiled, so what binds there is unknown. Those runs kept few cores busy:
+**The target of 2.5 times is missed** on seeds 601 and 605 with twice the load. On 605, and probably on 601, [reports of an ended outage circulate](bugs/open-overloaded-relays-replay-slowly.md) among a few nodes, which replan for each one. Those runs kept few cores busy:
 seed 605 used 6 of 32 on average, against 12 for seeds 603 and 604, which suggests a few slow nodes. On the development seeds, the stations' stores bind, and bundles still detour until the backlog has drained.
 
 ### After an independent test
@@ -174,7 +174,8 @@ gained, and the refusals cost airtime on both links.
 | As merged | +2.5% | 82 | 45 | -32% |
 | Chosen | +1.4% | 35 | 18 | -15% and -13%, on nine seeds each |
 
-Most plans have one seed; the worst were repeated. Those two have return links of 240 bit/s. **The chosen rule thus still loses some plans.** It stays because the old
+Most plans have one seed; the worst were repeated. Those two have return links of 240 bit/s. Of 42 further plans, one loses 12% to 19% on all four seeds, and one with ordinary return links about 30% on two of five.
+**The chosen rule thus still loses some plans.** It stays because the old
 behavior lost 40% to 60% on others. A further condition on the return link's rate was not tried, since we had no bound from which to derive its threshold.
 
 Seed 504 with the chosen rule, without a profile, one run each at a load average of about 35: 31.2 s unloaded, 84.6 s with twice the load (2.7 times),

@@ -31,3 +31,5 @@ Searches were attributed to nodes by sampling. The trial keeps the time of each 
 from 2.9 to 6.2 million on seed 601, and from 3.5 to 7.2 million on seed 605. The busiest node, `complex1`, then writes 7% to 8% of them.
 
 **Wrong guesses:** credit advertisements and requests, and a loop of displacements within one instant.
+
+The trial's patch is [in the experiments](../experiments/ended_outage_times.patch).

@@ -8,4 +8,4 @@
 | Early custody signals | 10% to 32% fewer bytes | Eight times the signals saturated a return link of 16 to 120 bit/s | Removed; it had saved 8% of the events |
 
 - **Check:** All ten reported plans deliver at least 99.7% of what 25340c81 does.
-- **Test:** `test_open_blocks_leave_an_expedited_reserve_of_up_to_an_eighth` in `tests/protocol/test_storage_reserves.py`.
+- **Tests:** `test_station_whose_blocks_all_need_repair_keeps_credit`, and `test_open_blocks_leave_an_expedited_reserve_of_up_to_an_eighth` in `tests/protocol/test_storage_reserves.py`.
