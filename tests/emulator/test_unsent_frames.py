@@ -219,3 +219,24 @@ def test_restarted_sender_runs_no_event_before_its_missing_frames(monkeypatch, h
         publish_output()
         assert receiver.node.get_next_time() == frame.time
         assert run_events()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/open-start-overtakes-missing-frames.md"
+)
+def test_restarted_sender_holds_its_bound_until_its_missing_frames_are_sent(monkeypatch):
+    """A higher bound lets the receiver process a frame of the start before the missing ones."""
+    monkeypatch.setattr(frame_repeats, "_INVENTORY_TIMEOUT_SECONDS", 1000)
+    with start_line(speed=1.0) as host:
+        sender = host.syncs[SENDER]
+        sender.node.start_frame_history(0)
+        while sender.node.get_next_time() == 0:
+            sender.node.run_event(0)
+        frame = Frame(SECOND // 2, 0, 0, 0, 0, 0, 1, Batch(1, BULK, 0, create_range(0, 1), None))
+        sender.node.frame_history.record_emission(RECEIVER, frame, None)
+        sender.is_recovered = True
+        loop = create_paced_loop(host)
+        loop._read_times()
+        loop._pacer.admission_time = 100 * SECOND
+        loop._report_times()
+        assert sender.inbox.promised_time == sender.node.now

@@ -117,3 +117,29 @@ def test_cancellation_at_a_rate_step_keeps_the_segment_in_progress(tmp_path, tim
     text += 'flows = [{ source = "a", destination = "b", size = "1 MB", interval = 60 }]\n'
     text += f'changes = [{{ at = {time}, cancel = [{{ link = "a<->b" }}] }}]\n'
     assert list_failed_checks(tmp_path, text) == []
+
+
+@pytest.mark.parametrize(
+    "time",
+    [
+        pytest.param(
+            601,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bugs/open-cancellation-after-rate-increase.md",
+            ),
+        ),
+        620,
+    ],
+)
+def test_cancellation_after_a_rate_increase_keeps_the_segment_in_progress(tmp_path, time):
+    (tmp_path / "plan.csv").write_text(
+        "source,destination,start,end,rate,delay\n"
+        "a,b,0,599.9,100 kbit/s,2\na,b,599.9,600,1 kbit/s,1\na,b,600,1200,100 kbit/s,1\n"
+        "b,a,0,1200,100 kbit/s,1\n"
+    )
+    text = 'files = { planned_contacts = "plan.csv" }\n'
+    text += 'flows = [{ source = "a", destination = "b", size = "1 MB", interval = 60 }]\n'
+    text += f'changes = [{{ at = {time}, cancel = [{{ link = "a<->b" }}] }}]\n'
+    assert list_failed_checks(tmp_path, text) == []
