@@ -27,6 +27,7 @@ Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 | [confirmed-sequence](confirmed-sequence.md) | Keeping a store's confirmed sequence number outside the store |
 | [congested-plans](congested-plans.md) | Congested plans at 1,000 nodes |
 | [control](control.md) | Commands to a paced run |
+| [cost-of-0.7.0](cost-of-0.7.0.md) | The speed of ordinary runs in 0.7.0 |
 | [critical-path](critical-path.md) | The critical path of node processes |
 | [custody-bound](custody-bound.md) | The custody bound, and a limit that is no margin |
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |

@@ -221,9 +221,6 @@ def test_restarted_sender_runs_no_event_before_its_missing_frames(monkeypatch, h
         assert run_events()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/open-start-overtakes-missing-frames.md"
-)
 def test_restarted_sender_holds_its_bound_until_its_missing_frames_are_sent(monkeypatch):
     """A higher bound lets the receiver process a frame of the start before the missing ones."""
     monkeypatch.setattr(frame_repeats, "_INVENTORY_TIMEOUT_SECONDS", 1000)

@@ -283,7 +283,7 @@ class NodeLoop:
         admission_time = self._pacer.admission_time
         event_time = node.now if node.has_crashed else sync.inbox.get_next_time()
         bound = max(min(event_time, max(node.now, admission_time)), self._earliest_send_time)
-        if sync.inbox.awaits_repeats:
+        if self._is_exchanging_frames():
             bound = max(node.now, self._earliest_send_time)
         if self._held_messages:
             bound = min(bound, self._held_messages[0][1].emission_time)
