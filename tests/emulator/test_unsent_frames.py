@@ -1,5 +1,6 @@
 """A paced sender is killed after it has committed transfers, but before their frames have left."""
 
+import time
 from dataclasses import replace
 
 import pytest
@@ -237,3 +238,30 @@ def test_restarted_sender_holds_its_bound_until_its_missing_frames_are_sent(monk
         loop._pacer.admission_time = 100 * SECOND
         loop._report_times()
         assert sender.inbox.promised_time == sender.node.now
+
+
+@pytest.mark.parametrize(
+    "awaits_repeats",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bugs/open-downtime-as-lag.md"
+            ),
+        ),
+    ],
+)
+def test_restarted_node_without_a_due_event_has_no_lag(awaits_repeats):
+    """Its last commit is 8 s old, as that of a node in a scripted downtime can be."""
+    with start_line(speed=1.0) as host:
+        sender = host.syncs[SENDER]
+        while sender.node.get_next_time() == 0:
+            sender.node.run_event(0)
+        loop = create_paced_loop(host)
+        loop._pacer.origin = time.monotonic_ns() - 8 * SECOND
+        loop._pacer.wall_time = 8 * SECOND
+        sender.clock.safe_time = 9 * SECOND
+        sender.inbox.awaits_repeats = awaits_repeats
+        loop._record_blocked_lag()
+        assert sender.node.committer.max_lag == 0
