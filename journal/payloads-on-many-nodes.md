@@ -107,3 +107,17 @@ The roots' CPU time binds it, which real payloads raise by half or more.
 
 It took 62.7 s (62.0 to 64.9) at aabbd0fe and [67.4 s (58.0 to 70.0)](cost-of-0.6.0.md) at 1c09ae34. The differences of their payload code only handle errors, and add no call
 per block. The ranges overlap, and two days of one build took 24.8 to 26.2 s above, so no loss is shown. With the bytes in the frames, two days took 23.6 s and 66 CPU seconds instead of 48 to 55.
+
+## A new seed on the idle machine
+
+A lunar day, seed 601, with 121.5 GB stored. Profile-guided builds alternated, d3aa8d4f first. All runs had one digest, and delivered everything.
+
+| | aabbd0fe | d3aa8d4f |
+|---|---|---|
+| Real payloads, s | 169.1, 163.1, 166.2 | 107.5, 111.1, 104.8 |
+| Virtual payloads, s | 23.9, 20.5, 21.4 | 20.8, 21.8, 19.7 |
+| The disk's floor, s | 30.2, 31.6, 33.1 | 23.3, 35.6, 32.1 |
+| Peak memory with real payloads, GB | 4.7 to 4.9 | 9.8 |
+| Halcyon week, real payloads, s | 62.3, 64.9, 71.7 | 62.1, 71.5, 72.3 |
+
+**The target of about 69 s is missed** on this seed, unlike in the single run above. What binds here was not measured, and no week was run.
